@@ -1,6 +1,6 @@
 # JO5: A key that was renewed at its deadline expired in the archive
 
-**Found by** a model acting as tester, on real processes. **Fixed,** but for the last case below.
+**Found by** a model acting as tester, on real processes. **Fixed.**
 
 **How it showed.** A `PERSIST` just at a whole second's deadline replied 1. Of 648 such keys, 8 vanished at the standby and came back, and the export of that second lacked 12.
 
@@ -28,7 +28,6 @@ The note of a live key now lasts 2 s, not one. A longer pause is a silence, afte
 An heir that had missed the record of that second did not know it, as the simulator then showed. To note the records that it fetches as its tail did not cure that case, and was undone.
 So each reply to a seal now carries the second, in a new last field, and the heir takes the latest. Nodes of 0.4.0 send none. `LateRenewal.ByANewOwnerThatHadToFetch*` failed before that.
 
-**Still open.** The noted second is in memory. It is lost if every member of the shard restarts, which matters only if the owner's time is then further behind than the restart took. No fix was tried.
-The expected failure is `test_no_key_that_a_second_lacks_is_renewed_after_a_restart_of_every_member`. It has only been seen in the simulator.
+The noted second was only in memory, and so was lost if every member of the shard restarted. Since 0.6.0 a start notes the seconds that it finds in the log. It sorts them first, since compaction moves old records behind newer ones, and an old second would pass for a step back. `LateRenewalAmongSeven.*` tests the restart.
 
 **Tests.** `LateRenewal.*`. The first two fail if no second is noted, and that of the new owner fails if only owners note it.

@@ -18,8 +18,6 @@ Each page says what was tried, or that nothing was. The [README](../../README.md
 | K37 | [A restore can't go on once its second has expired](K37-a-restore-outlasted-its-second.md) |
 | V10 | [A frozen node is found late](V9-V10-the-price-of-calm-under-overload.md) |
 | GJ1 | [A nameless client that reads its replies and resets is fenced](GJ1-a-nameless-client-that-resets-is-fenced.md) |
-| SA4 | [A second mixed shards from before and after the clocks were set back](SA4-a-second-mixed-two-times.md) |
-| ZA2 | [A shard that is down while the clocks leap ahead and back ends the archive's seconds](ZA2-a-shard-missed-a-leap-of-the-clocks.md) |
 | XC1 | [Quick hand-offs outran a backup](XC1-quick-hand-offs-outran-a-backup.md) |
 
 ## Fixed in part
@@ -76,11 +74,9 @@ The case that first showed each of these no longer does, or only a part of it. I
 | RL2 | [A connection that opened late ran a transaction without its watch](RL2-a-late-connection-forgot-its-lost-watch.md) |
 | QC1, QC2 | [`confirm-time` beside nodes of 0.4.0, and on full disks](QC1-QC2-confirm-time-beside-old-nodes-and-full-disks.md) |
 | UC1, UC2, UC6, UC7, UC8, UC11, UC12 | [Each node trusted its own boot clock](UC1-UC2-UC6-UC7-UC8-UC11-UC12-a-boot-clock-was-trusted.md) |
-| JO5 | [A key that was renewed at its deadline expired in the archive](JO5-a-renewed-key-expired-in-the-archive.md) |
 | RL6 | [Many open files slow the search for a sender](RL6-many-open-files-slow-the-search-for-a-sender.md) |
 | SL2 | [The rest of a `MULTI` ran alone on a connection that opened late](SL2-the-rest-of-a-multi-ran-on-a-late-connection.md) |
 | ST2 to ST7 | [What the fixes of time left, and what they cost](ST2-ST7-what-the-fixes-of-time-left.md) |
-| SA3 | [A standby stopped following sound shards if the clocks were set back while another was down](SA3-a-shard-that-was-down-hid-a-step-of-the-clocks.md) |
 
 ## With no page of their own
 
@@ -107,6 +103,11 @@ Many of these pages end with a narrower case that is left.
 | Id | Page |
 |---|---|
 | AR1 | [After a leap of the clock, a past second gave a later state](AR1-a-leap-of-the-clock-gave-a-later-state.md) |
+| SA4 | [A second mixed shards from before and after the clocks were set back](SA4-a-second-mixed-two-times.md) |
+| ZA2 | [A shard that is down while the clocks leap ahead and back ends the archive's seconds](ZA2-a-shard-missed-a-leap-of-the-clocks.md) |
+| JO5 | [A key that was renewed at its deadline expired in the archive](JO5-a-renewed-key-expired-in-the-archive.md) |
+| SA3 | [A standby stopped following sound shards if the clocks were set back while another was down](SA3-a-shard-that-was-down-hid-a-step-of-the-clocks.md) |
+| OU7 | [A plain restore took an old snapshot, though later seconds existed](OU7-a-plain-restore-took-an-old-snapshot.md) |
 | AR2 | [An archive with a short log passed as sound, and could not be read at all](AR2-a-short-log-passed-as-sound.md) |
 | AR3 | [Retention deleted the present after the clocks were set back](AR3-retention-deleted-the-present.md) |
 | C3 | [A resting node-redis client gets errors when a node is stopped in order](C3-node-redis-in-an-orderly-stop.md) |

@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <ranges>
+#include <set>
 #include <tuple>
 
 #include "base/calendar.h"
@@ -33,15 +35,15 @@ bool CameTooLate(const Place& place, const Base& base, const std::vector<std::st
 
 enum class Which : uint8_t { kFirst, kLast };
 
-// One base of each chain of a shard, in the order in which the chains began. That order depends on no clock.
+// Orders a shard's chains by where they began, which depends on no clock.
+auto StartOf(const BaseInfo& base) { return std::tuple(base.chain.salvaged, base.chain.timed_after, base.chain.id); }
+
+// One base of each chain of a shard, in that order.
 std::vector<BaseInfo> OneOfEachChain(std::span<const BaseInfo> bases, Which which) {
   std::vector<BaseInfo> chosen(bases.begin(), bases.end());
   if (which == Which::kLast) std::ranges::reverse(chosen);
-  const auto start = [](const BaseInfo& base) {
-    return std::tuple(base.chain.salvaged, base.chain.timed_after, base.chain.id);
-  };
-  std::ranges::stable_sort(chosen, {}, start);
-  chosen.erase(std::ranges::unique(chosen, {}, start).begin(), chosen.end());
+  std::ranges::stable_sort(chosen, {}, StartOf);
+  chosen.erase(std::ranges::unique(chosen, {}, StartOf).begin(), chosen.end());
   return chosen;
 }
 
@@ -85,6 +87,7 @@ Result<Catalog> Catalog::Read(const Place& place) {
   Catalog catalog;
   catalog.bases_.resize(count);
   catalog.missing_bases_.resize(count);
+  catalog.furthest_.resize(count);
   std::vector<std::vector<Error>> problems(count);
   const auto read = [&](size_t shard) {
     return catalog.ReadBases(place, static_cast<ShardId>(shard), problems[shard]);
@@ -93,12 +96,8 @@ Result<Catalog> Catalog::Read(const Place& place) {
   for (const std::vector<Error>& some : problems) std::ranges::copy(some, std::back_inserter(catalog.problems_));
   catalog.NoteEndsOfSucceededChains();
   if (const Result<> found = catalog.FindOpenEnds(place); !found) return Fail(found.error());
-  std::vector<TimeSpan> revoked;
-  for (ShardId shard = 0; shard < count; ++shard) {
-    catalog.NoteMissingBases(place, shard);
-    catalog.DropRevokedSeconds(catalog.bases_[shard], revoked);
-  }
-  for (const TimeSpan& span : Joined(std::move(revoked))) catalog.DropFromAllShards(span);
+  for (ShardId shard = 0; shard < count; ++shard) catalog.NoteMissingBases(place, shard);
+  catalog.FindOfferedSeconds();
   return catalog;
 }
 
@@ -130,6 +129,11 @@ void Catalog::Extend(uint64_t chain, const End& end) {
   known = {std::max(known.second, end.second), std::max(known.index, end.index)};
 }
 
+void Catalog::NoteFurthest(const Section& section) {
+  if (section.shard < furthest_.size() && section.end.index > furthest_[section.shard].end.index)
+    furthest_[section.shard] = section;
+}
+
 // A successor knows only how far its own backup saw the chain go. Another backup may have gone on with it.
 void Catalog::NoteEndsOfSucceededChains() {
   for (const std::vector<BaseInfo>& bases : bases_) {
@@ -158,7 +162,10 @@ Result<> Catalog::FindOpenEnds(const Place& place) {
     }
     const auto ends = FindEnds(place, open, problems_);
     if (!ends) return Fail(ends.error());
-    for (const auto& [chain, piece] : *ends) Extend(chain, {piece.section.end.second, piece.section.end.index});
+    for (const auto& [chain, piece] : *ends) {
+      Extend(chain, {piece.section.end.second, piece.section.end.index});
+      NoteFurthest(piece.section);
+    }
     for (const BaseInfo& base : open) {
       if (which != Which::kLast || !is_open(base) || place.Lacks(base.Path())) continue;
       problems_.push_back({Code::kNotFound, fmt::format("{} lacks objects that were written before {}",
@@ -169,6 +176,10 @@ Result<> Catalog::FindOpenEnds(const Place& place) {
       if (end != ends->end() && end->second.section.end.index < section.end.index && place.Lacks(object.Path()))
         problems_.push_back(place.Missing(object.Path()));
     }
+  }
+  // After a step back of the clocks, the newest objects may have names that the walk does not reach.
+  for (const Receipt& receipt : *receipts) {
+    if (!ends_.contains(receipt.section.chain) && !place.Lacks(receipt.object.Path())) NoteFurthest(receipt.section);
   }
   return {};
 }
@@ -181,10 +192,29 @@ void Catalog::NoteMissingBases(const Place& place, ShardId shard) {
   }
 }
 
+void Catalog::FindOfferedSeconds() {
+  std::set<ClockEra> eras;
+  for (const std::vector<BaseInfo>& bases : bases_) {
+    for (const BaseInfo& base : bases) eras.insert(base.chain.era);
+  }
+  std::vector<EraSpan> spans;
+  for (const ClockEra era : eras) {
+    std::vector<TimeSpan> revoked;
+    for (ShardId shard = 0; shard < shard_count(); ++shard) DropRevokedSeconds(shard, era, revoked);
+    for (const TimeSpan& span : Joined(std::move(revoked))) DropFromAllShards(era, span);
+    for (const TimeSpan& span : TimesOf(0, shard_count(), era)) spans.push_back({era, span});
+  }
+  std::ranges::stable_sort(spans, {}, [this](const EraSpan& span) {
+    return StartOf(BaseFor(0, {span.era, span.seconds.last}));
+  });
+  offered_ = SeparateEras(spans);
+}
+
 // Once the clocks are set back, the seconds that they had logged ahead go. But if the later chain ends before it has
 // caught up, it may be the one with the wrong clocks, and the earlier one stands.
-void Catalog::DropRevokedSeconds(std::span<const BaseInfo> bases, std::vector<TimeSpan>& revoked) {
-  const std::vector<BaseInfo> chains = OneOfEachChain(bases, Which::kLast);
+void Catalog::DropRevokedSeconds(ShardId shard, ClockEra era, std::vector<TimeSpan>& revoked) {
+  std::vector<BaseInfo> chains = OneOfEachChain(bases_[shard], Which::kLast);
+  std::erase_if(chains, [era](const BaseInfo& base) { return base.chain.era != era; });
   for (auto earlier = chains.begin(); earlier != chains.end(); ++earlier) {
     auto& [last, index] = ends_[earlier->chain.id];
     for (auto later = earlier + 1; later != chains.end(); ++later) {
@@ -198,63 +228,103 @@ void Catalog::DropRevokedSeconds(std::span<const BaseInfo> bases, std::vector<Ti
 }
 
 // Shards get their new bases one by one. Until all have, a second would mix their old and new chains.
-void Catalog::DropFromAllShards(const TimeSpan& revoked) {
+void Catalog::DropFromAllShards(ClockEra era, const TimeSpan& revoked) {
   for (const std::vector<BaseInfo>& bases : bases_) {
     for (const BaseInfo& base : bases) {
       const UnixMs last = LastOf(base);
       const bool went_on = SetBack(last, revoked.last);
-      if (base.chain.first < revoked.first && !went_on)
+      if (base.chain.era == era && base.chain.first < revoked.first && !went_on)
         ends_[base.chain.id].second = std::min(last, revoked.first - kSecondMs);
     }
   }
 }
 
-UnixMs Catalog::LastOf(const BaseInfo& base) const {
+Catalog::End Catalog::EndOf(const BaseInfo& base) const {
   const auto found = ends_.find(base.chain.id);
-  return found != ends_.end() ? found->second.second : 0;
+  return found != ends_.end() ? found->second : End();
 }
 
-std::vector<TimeSpan> Catalog::TimesOf(size_t first, size_t end, std::vector<TimeSpan> among) const {
+std::vector<TimeSpan> Catalog::Times() const {
+  std::vector<TimeSpan> times(offered_.size());
+  std::ranges::transform(offered_, times.begin(), &EraSpan::seconds);
+  return Joined(std::move(times));
+}
+
+std::optional<RestorePoint> Catalog::Latest() const {
+  if (offered_.empty()) return std::nullopt;
+  return RestorePoint{offered_.back().era, offered_.back().seconds.last};
+}
+
+Result<RestorePoint> Catalog::Choose(std::optional<UnixMs> wanted) const {
+  const std::optional<RestorePoint> latest = Latest();
+  const std::string cause = problems_.empty() ? "" : fmt::format(" ({})", problems_.front().message);
+  if (!latest) return Fail(Code::kNotFound, "the archive has no time that can be read" + cause);
+  if (!wanted && problems_.empty()) return *latest;
+  if (!wanted) {
+    return Fail(Code::kCorrupt,
+                fmt::format("the archive's latest time is in doubt{}; try --at {}", cause, FormatTime(latest->second)));
+  }
+  const auto within = [&](const EraSpan& span) { return std::clamp(*wanted, span.seconds.first, span.seconds.last); };
+  const EraSpan nearest = std::ranges::min(offered_, {}, [&](const EraSpan& span) {
+    return std::max(within(span), *wanted) - std::min(within(span), *wanted);
+  });
+  if (within(nearest) == *wanted) return RestorePoint{nearest.era, *wanted};
+  return Fail(Code::kNotFound, fmt::format("the archive can't be read at {}{}; the nearest time that can is {}",
+                                           FormatTime(*wanted), cause, FormatTime(within(nearest))));
+}
+
+std::vector<TimeSpan> Catalog::TimesOf(size_t first, size_t end, ClockEra era, std::vector<TimeSpan> among) const {
   for (const std::vector<BaseInfo>& bases : std::span(bases_).subspan(first, end - first)) {
     std::vector<TimeSpan> own;
-    own.reserve(bases.size());
-    for (const BaseInfo& base : bases) own.push_back({base.from, LastOf(base)});
+    for (const BaseInfo& base : bases) {
+      if (base.chain.era == era) own.push_back({base.from, LastOf(base)});
+    }
     among = Common(among, own);
   }
   return among;
 }
 
-Result<UnixMs> Catalog::Choose(std::optional<UnixMs> wanted) const {
-  const std::vector<TimeSpan> times = Times();
-  const std::string cause = problems_.empty() ? "" : fmt::format(" ({})", problems_.front().message);
-  if (times.empty()) return Fail(Code::kNotFound, "the archive has no time that can be read" + cause);
-  if (!wanted && problems_.empty()) return times.back().last;
-  if (!wanted) {
-    return Fail(Code::kCorrupt, fmt::format("the archive's latest time is in doubt{}; try --at {}", cause,
-                                            FormatTime(times.back().last)));
+std::optional<RestorePoint> Catalog::LatestOf(size_t first, size_t end) const {
+  for (const auto chains = OneOfEachChain(bases_[first], Which::kLast);
+       const BaseInfo& base : std::views::reverse(chains)) {
+    const std::vector<TimeSpan> times = TimesOf(first, end, base.chain.era);
+    if (!times.empty()) return RestorePoint{base.chain.era, times.back().last};
   }
-  const auto within = [&](const TimeSpan& span) { return std::clamp(*wanted, span.first, span.last); };
-  const UnixMs nearest = within(std::ranges::min(times, {}, [&](const TimeSpan& span) {
-    return std::max(within(span), *wanted) - std::min(within(span), *wanted);
-  }));
-  if (nearest == *wanted) return nearest;
-  return Fail(Code::kNotFound, fmt::format("the archive can't be read at {}{}; the nearest time that can is {}",
-                                           FormatTime(*wanted), cause, FormatTime(nearest)));
+  return std::nullopt;
 }
 
-bool Catalog::FollowsThoughEarlier(ShardId shard, UnixMs time, UnixMs earlier) const {
-  const Chain& chain = BaseFor(shard, time).chain;
+// Of two chains that have the second, the one that goes further counts.
+const BaseInfo& Catalog::BaseFor(ShardId shard, RestorePoint point) const {
+  return *std::ranges::max_element(bases_[shard], {}, [&](const BaseInfo& base) {
+    return std::tuple(base.chain.era == point.era, base.from <= point.second, LastOf(base), base.from);
+  });
+}
+
+UnixMs Catalog::FirstFrom(ShardId shard, RestorePoint point, ClockEra era) const {
+  if (era == point.era) return point.second;
+  UnixMs first = UINT64_MAX;
+  for (const auto chains = OneOfEachChain(bases_[shard], Which::kLast);
+       const BaseInfo& base : std::views::reverse(chains)) {
+    if (base.chain.era == point.era) return first;
+    if (base.chain.era == era) first = std::min(first, base.chain.first);
+  }
+  // The era of `point` has expired, or else this is an old copy of the place.
+  return era > point.era ? first : UINT64_MAX;
+}
+
+bool Catalog::Follows(ShardId shard, RestorePoint later, RestorePoint earlier) const {
+  if (later.era != earlier.era) return later.second >= FirstFrom(shard, earlier, later.era);
+  return later.second > earlier.second || FollowsThoughEarlier(shard, later, earlier.second);
+}
+
+// The clocks were set back in between, and have not got that far again.
+bool Catalog::FollowsThoughEarlier(ShardId shard, RestorePoint later, UnixMs earlier) const {
+  const Chain& chain = BaseFor(shard, later).chain;
   const auto got_there = [&](const BaseInfo& base) {
     return base.chain.fell_from == chain.fell_from && LastOf(base) >= earlier;
   };
   return problems_.empty() && chain.fell_from != 0 && !SetBack(earlier, chain.highest_fall) &&
          std::ranges::none_of(bases_[shard], got_there);
-}
-
-// Of two chains that have the second, the one that goes further counts.
-const BaseInfo& Catalog::BaseFor(ShardId shard, UnixMs time) const {
-  return *std::ranges::max_element(
-      bases_[shard], {}, [&](const BaseInfo& base) { return std::tuple(base.from <= time, LastOf(base), base.from); });
 }
 
 }  // namespace tercet::archive

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "archive/eras.h"
 #include "archive/place.h"
 
 namespace tercet::archive {
@@ -23,19 +24,34 @@ class Catalog {
   // last chain, and the bases that the log does not reach.
   const std::vector<Error>& problems() const { return problems_; }
   const std::vector<std::string>& missing_bases(ShardId shard) const { return missing_bases_[shard]; }
-  // The last second of the base's chain.
-  UnixMs LastOf(const BaseInfo& base) const;
-  // The seconds at which every shard can be read.
-  std::vector<TimeSpan> Times() const { return TimesOf(0, bases_.size()); }
-  // Those of `among` at which the shards from `first` and below `end` can.
-  std::vector<TimeSpan> TimesOf(size_t first, size_t end, std::vector<TimeSpan> among = {{0, UINT64_MAX}}) const;
+  size_t shard_count() const { return bases_.size(); }
+  // The last second of the base's chain, whatever later eras have revoked, and its last record.
+  UnixMs LastOf(const BaseInfo& base) const { return EndOf(base).second; }
+  LogIndex LastRecordOf(const BaseInfo& base) const { return EndOf(base).index; }
+  // The shard's section that goes furthest, of those that it has met. Its chain may have no base yet.
+  const Section& furthest(ShardId shard) const { return furthest_[shard]; }
+
+  // The seconds that an operator is offered. At each, every shard can be read in one era.
+  std::vector<TimeSpan> Times() const;
+  std::optional<RestorePoint> Latest() const;
   // Checks that `wanted` is one of them, or else names the nearest. Without it, gives the latest.
-  Result<UnixMs> Choose(std::optional<UnixMs> wanted) const;
-  // Requires: the shard can be read at `time`.
-  const BaseInfo& BaseFor(ShardId shard, UnixMs time) const;
-  // Whether the second `time` comes after `earlier` in the shard's log, since its clocks were set back in between and
-  // have not got that far again.
-  bool FollowsThoughEarlier(ShardId shard, UnixMs time, UnixMs earlier) const;
+  Result<RestorePoint> Choose(std::optional<UnixMs> wanted) const;
+
+  // The rest is for readers that know their era, and to which no other era matters.
+  // Those of `among` at which the shards from `first` and below `end` can be read.
+  std::vector<TimeSpan> TimesOf(size_t first, size_t end, ClockEra era,
+                                std::vector<TimeSpan> among = {{0, UINT64_MAX}}) const;
+  bool Has(size_t first, size_t end, RestorePoint point) const {
+    return !TimesOf(first, end, point.era, {{point.second, point.second}}).empty();
+  }
+  // The last second of those shards, in the last era in which they have one.
+  std::optional<RestorePoint> LatestOf(size_t first, size_t end) const;
+  // Requires: the shard can be read at `point`.
+  const BaseInfo& BaseFor(ShardId shard, RestorePoint point) const;
+  // The first second of `era` that does not come before `point` in the shard's log. UINT64_MAX if there is none.
+  UnixMs FirstFrom(ShardId shard, RestorePoint point, ClockEra era) const;
+  // Whether `later` comes after `earlier` in the shard's log. Requires: the shard can be read at `later`.
+  bool Follows(ShardId shard, RestorePoint later, RestorePoint earlier) const;
 
  private:
   // A chain is known to go at least this far.
@@ -45,17 +61,25 @@ class Catalog {
   };
 
   Result<> ReadBases(const Place& place, ShardId shard, std::vector<Error>& problems);
+  End EndOf(const BaseInfo& base) const;
+  void NoteFurthest(const Section& section);
   void Extend(uint64_t chain, const End& end);
   void NoteEndsOfSucceededChains();
   // Those of the others. If the log does not reach a chain's last base, earlier ones may still be of use.
   Result<> FindOpenEnds(const Place& place);
   void NoteMissingBases(const Place& place, ShardId shard);
-  void DropRevokedSeconds(std::span<const BaseInfo> bases, std::vector<TimeSpan>& revoked);
-  void DropFromAllShards(const TimeSpan& revoked);
+  void FindOfferedSeconds();
+  // Within an era the time still falls if nobody had to confirm that, or if the cluster lacked features::kEras. These
+  // three infer such a fall from the seconds alone.
+  void DropRevokedSeconds(ShardId shard, ClockEra era, std::vector<TimeSpan>& revoked);
+  void DropFromAllShards(ClockEra era, const TimeSpan& revoked);
+  bool FollowsThoughEarlier(ShardId shard, RestorePoint later, UnixMs earlier) const;
 
   std::vector<std::vector<BaseInfo>> bases_;
   std::vector<std::vector<std::string>> missing_bases_;
   std::map<uint64_t, End> ends_;
+  std::vector<Section> furthest_;
+  std::vector<EraSpan> offered_;
   std::vector<Error> problems_;
 };
 

@@ -36,11 +36,13 @@ struct Chain {
   // The shard's last chain before it that had a base, and the last second of that.
   uint64_t previous = 0;
   UnixMs previous_last = 0;
-  LogIndex previous_end = 0;  // Its last record. Another backup may have taken it further.
-  UnixMs flawed_from = 0;     // Unless zero, it lacked an object that its seconds from here on need,
-  UnixMs before_flaw = 0;     // and this is the last second before those that can be read.
-  UnixMs fell_from = 0;       // Unless zero, the clocks had shown this when they were last set back,
-  UnixMs highest_fall = 0;    // and this is the most that they had shown before any such step.
+  LogIndex previous_end = 0;     // Its last record. Another backup may have taken it further.
+  UnixMs flawed_from = 0;        // Unless zero, it lacked an object that its seconds from here on need,
+  UnixMs before_flaw = 0;        // and this is the last second before those that can be read.
+  UnixMs fell_from = 0;          // Unless zero, the clocks had shown this when they were last set back,
+  UnixMs highest_fall = 0;       // and this is the most that they had shown before any such step.
+  ClockEra era = 0;              // Of all its seconds.
+  ClockEra era_before_hole = 0;  // Of the last second before them that can be read.
 };
 
 // A point in a chain.

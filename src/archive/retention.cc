@@ -32,7 +32,7 @@ class Sweeper {
   Sweeper(const Place& place, std::optional<UnixMs> log_from)
       : place_(place), shards_(place.label().shard_count), log_from_(log_from.value_or(UINT64_MAX)), timed_(log_from) {}
 
-  void KeepSecond(const Catalog& catalog, UnixMs second) {
+  void KeepSecond(const Catalog& catalog, RestorePoint second) {
     for (ShardId id = 0; id < shards_.size(); ++id) shards_[id].kept_base = catalog.BaseFor(id, second).Path();
   }
   void NoteChainOf(const Base& base) { based_chains_.insert(base.info.chain.id); }
@@ -288,9 +288,9 @@ Result<> Sweep(const Place& place, uint64_t keep_for_ms, UnixMs now) {
   Sweeper sweeper(place, now - std::min(now, keep_for_ms));
   // However far one shard lags, the others keep the last second that all have. While there is none, an object that is
   // put back may complete any.
-  const std::vector<TimeSpan> times = catalog->Times();
-  if (!times.empty()) sweeper.KeepSecond(*catalog, times.back().last);
-  return sweeper.Run(times.empty() ? ArchiveOrder::kForEver : keep_for_ms).and_then([&sweeper] {
+  const std::optional<RestorePoint> latest = catalog->Latest();
+  if (latest) sweeper.KeepSecond(*catalog, *latest);
+  return sweeper.Run(latest ? keep_for_ms : ArchiveOrder::kForEver).and_then([&sweeper] {
     return sweeper.snapshots_sound();
   });
 }

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/era.h"
 #include "base/ids.h"
 #include "base/units.h"
 #include "cluster/source_lease.h"
@@ -59,6 +60,7 @@ struct ArchiveNews {
   ArchiveOrder order;
   UnixMs archived_until = 0;    // No shard's log is needed from before this.
   std::vector<NodeId> cut_off;  // Backups that are up, but for which the place does not work.
+  RestorePoint slowest;         // How far the shard that is furthest behind has come. Release 0.5.0 leaves it out.
 };
 
 // The first and the last of a run of seconds.
@@ -77,6 +79,10 @@ struct ArchivedShard {
   uint64_t round = 0;      // Of the shard's Restoration at `until`, or less.
   UnixMs flawed_from = 0;  // Unless zero, the hole took in the seconds from here on when an object was lost.
   uint64_t run = 0;        // That of the chain which began at `since`. Release 0.4.0 leaves it out.
+  ClockEra era = 0;        // Of `until` and `since`.
+  ClockEra era_before_hole = 0;
+
+  RestorePoint last() const { return {era, until}; }
 };
 
 struct ArchiveReport {
@@ -92,6 +98,7 @@ struct ArchiveReport {
   std::string sweep_error;           // Of an object that the operator must see to.
   uint64_t awaits_bases = 0;         // The id of the command whose snapshot needs bases from after a purge, if any.
   bool keeps_old_versions = false;   // As in ObjectStore.
+  ClockEra era = 0;                  // Of `now`, and so from every node.
 };
 
 // The same seconds, in the fewest spans, in order.

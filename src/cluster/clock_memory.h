@@ -1,11 +1,12 @@
 #pragma once
 
+#include "base/era.h"
 #include "cluster/saved_number.h"
 
 namespace tercet {
 
-// What a node remembers of the time across a restart: the last confirmation that it knows of, a time since that,
-// whether it waits for a void time to be replaced, and whether a time daemon kept its wall clock.
+// What a node remembers of the time across a restart: the last confirmation that it knows of, a time since that, its
+// era, whether it waits for a void time to be replaced, and whether a time daemon kept its wall clock.
 class ClockMemory {
  public:
   static constexpr Duration kSaveEvery = 5s;
@@ -15,12 +16,16 @@ class ClockMemory {
   UnixMs last_known() const { return last_known_; }  // Zero if there is none.
   uint32_t confirmations() const { return confirmations_; }
   Duration step() const { return step_; }
-  bool confirmation_saved() const { return saved_confirmations_.saved() >= confirmations_; }
+  ClockEra era() const { return era_; }
+  bool confirmation_saved() const {
+    return saved_confirmations_.saved() >= confirmations_ && saved_era_.saved() >= era_;
+  }
   bool knows_of_void() const { return knows_of_void_; }
   bool synced() const { return synced_; }
 
   // Requires: `count` is above confirmations().
   void NoteConfirmation(uint32_t count, Duration step, UnixMs time_since);
+  void RaiseEra(ClockEra era);
   void NoteTime(UnixMs steady);
   void NoteVoid(bool knows);
   void NoteSynced(bool synced) { synced_ = synced; }
@@ -31,11 +36,13 @@ class ClockMemory {
   SavedNumber saved_time_;
   SavedNumber saved_step_;
   SavedNumber saved_confirmations_;
+  SavedNumber saved_era_;
   SavedNumber saved_void_;
   SavedNumber saved_synced_;
   UnixMs last_known_;
   Duration step_;
   uint32_t confirmations_;
+  ClockEra era_;
   bool knows_of_void_;
   bool synced_;
 };

@@ -4,7 +4,7 @@
 
 #include <string_view>
 
-#include "base/units.h"
+#include "base/era.h"
 
 namespace tercet {
 
@@ -28,6 +28,7 @@ struct ClockReading {
   bool voided = false;       // It is not settled, and knows of a time that had kept running and lacked a confirmation.
   bool awaits_sync = false;  // Its wall clock has no vote yet. See ClusterClock::WatchTimeDaemon.
   uint64_t unconfirmed_ms = 0;  // Since most machines agreed with its time.
+  ClockEra era = 0;
 
   bool settled() const { return agreed && !resumed; }
 };

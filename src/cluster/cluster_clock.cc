@@ -11,7 +11,8 @@ bool IsInRange(const ClockReading& reading) {
   constexpr int64_t kMost = (kLatestClockReading + kLatestClockReading / 4) / 1ms;
   return std::max({reading.wall, reading.steady, reading.shown, reading.last_known, reading.may_lead_ms,
                    reading.may_lag_ms, reading.unconfirmed_ms}) <= kMost &&
-         reading.step_ms >= -kMost && reading.step_ms <= kMost && reading.confirmations < INT32_MAX;
+         reading.step_ms >= -kMost && reading.step_ms <= kMost && reading.confirmations < INT32_MAX &&
+         reading.era < INT32_MAX;
 }
 
 }  // namespace
@@ -55,6 +56,7 @@ ClockReading ClusterClock::Answer(const AskWallClock& ask) const {
   reading.confirmations = memory_.confirmations();
   reading.step_ms = memory_.step() / 1ms;
   reading.confirmation_unsaved = !memory_.confirmation_saved();
+  reading.era = era();
   reading.voided = memory_.knows_of_void() && !settled();
   reading.awaits_sync = awaits_sync_until_.has_value();
   reading.unconfirmed_ms = (runtime_.Now() - confirmed_at_) / 1ms;
@@ -151,6 +153,7 @@ void ClusterClock::Hear(const Question& question, const ClockReading& reading) {
                      reading.provisional,  reading.confirmations, doubts};
   if (reading.counts_confirmations && reading.confirmations > memory_.confirmations()) CatchUpWith(reading, theirs);
   const bool lacks_confirmation = LacksConfirmation(reading);
+  if (!lacks_confirmation) memory_.RaiseEra(reading.era);
   const bool outranked = Outranks(theirs);
   if (other_machines().contains(machine)) {
     Vote& vote = votes_[machine];

@@ -61,6 +61,8 @@ class ClusterClock {
   static constexpr Duration kMostDrift = 2 * kError;  // A larger difference is a step.
   static constexpr Duration kMostBelievedLeap = 24h;
   static constexpr Duration kPollEvery = 1s;
+  // A confirmed step back of this much begins an era. After a smaller one, the archive's seconds only stand still.
+  static constexpr Duration kLeastEraStep = 4s;
 
   // False for the first moments, in which it is worth waiting for other machines' answers.
   bool ready() const;
@@ -71,6 +73,8 @@ class ClusterClock {
   UnixMs Steady() const;
   // The same if it may name a second of the archive, and else zero.
   UnixMs Certain() const { return settled() ? Steady() : 0; }
+  // Of that time. It never falls, and nodes that have had the same confirmations agree on the highest that any has.
+  ClockEra era() const { return memory_.era(); }
   // If not, the two bounds may be as far apart as the wrongest clock is from the others.
   bool agreed() const { return times_ && times_->agreed; }
   // This node can't tell whether a deadline up to this has passed. Zero if it is sure of the time.

@@ -1,6 +1,7 @@
 // How a ClusterClock obeys an operator's confirmation, or learns of one that it missed.
 
 #include "cluster/cluster_clock.h"
+#include "cluster/features.h"
 
 namespace tercet {
 namespace {
@@ -22,6 +23,7 @@ void ClusterClock::OnTrust() {
   const std::optional<Bounds> clocks = Count(Voters::kAskedAnew);
   if (Doubt() == 0s || !clocks || !clocks->Holds(times_->shown, kMostDrift)) return;
   memory_.NoteConfirmation(memory_.confirmations() + 1, Doubt(), ToNow(times_->shown));
+  if (Doubt() <= -kLeastEraStep && features::kEras.In(control_.version())) memory_.RaiseEra(era() + 1);
   Believe();
   times_->provisional = false;
   // The last votes of machines that are down would demand the old time.

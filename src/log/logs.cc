@@ -58,7 +58,13 @@ Logs::Logs(Runtime& runtime, const Settings& settings, Peers& peers, const Clust
 }
 
 Result<bool> Logs::Recover() {
-  auto damaged = store_.Recover(!identity_.incarnations.empty());
+  // Compaction moves old records behind newer ones.
+  std::vector<std::tuple<ShardId, Epoch, LogIndex, UnixMs>> seconds;
+  auto damaged = store_.Recover(!identity_.incarnations.empty(), [&seconds](const FoundRecord& found) {
+    seconds.emplace_back(found.shard, found.epoch, found.index, found.second);
+  });
+  std::ranges::sort(seconds);
+  for (const auto& [shard, epoch, index, second] : seconds) context_.tracks[shard].NoteSecond(second);
   for (const auto& [shard, reached] : marks_.Recover()) store_.NoteCommit(shard, reached);
   for (const ShardId shard : store_.Shards()) Of(shard);
   return damaged;

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from faults.rig import Rig, shifted_clocks
 from known.wire import Link
-from support.cluster import Cluster, wait_until
+from support.cluster import Cluster, tercet, wait_until
 
 
 def test_wall_clocks_jump_both_ways(tmp_path):
@@ -74,3 +74,33 @@ def test_after_a_power_cut_keys_with_deadlines_wait_until_the_clocks_are_synced(
         assert "the time is not known" in link.call("GET", "k")
         synced.touch()
         wait_until(lambda: link.call("GET", "k") == b"v", what="the key")
+
+
+def test_the_archive_goes_on_though_some_shards_missed_a_leap_ahead_and_back(tmp_path):
+    environment_of, set_clock = shifted_clocks(tmp_path)
+    place, out, down = tmp_path / "history", tmp_path / "out.jsonl", ["write-1", "write-2", "backup-1"]
+    with Cluster(tmp_path / "cluster", shards=8, write=4, backup=3, gateway=1) as cluster:
+        for name in [node["name"] for node in cluster.nodes() if node["role"] in ("write", "merge", "backup")]:
+            cluster.kill(name)
+        cluster.run("local", "up", launcher=("env", *environment_of("all")))
+        cluster.wait_settled()
+        cluster.run("archive", "start", f"--to={place}")
+        for name in down:
+            cluster.pause(name)
+        for name in down:
+            cluster.kill(name)
+        for days in (1, 0):
+            set_clock("all", days)
+            cluster.wait_status(lambda status: "time-in-doubt" in [trouble["cause"] for trouble in status["troubles"]])
+            cluster.run("confirm-time")
+            time.sleep(6)
+        cluster.up().wait_settled()
+        with Link((cluster.host, cluster.port)) as link:
+            for number in range(100):
+                assert link.call("SET", number, "new") == "OK"
+
+        def exported():
+            done = tercet("export", f"--from={place}", "--at=latest", f"--out={out}", check=False)
+            return done.returncode == 0 and len(out.read_text().splitlines()) == 100
+
+        wait_until(exported, what="a second that has the new keys")

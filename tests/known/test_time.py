@@ -29,11 +29,6 @@ def test_a_void_time_that_was_cured_leaves_no_stop_to_an_operator():
     simulate_with_control("ANodeThatKnowsOfAVoidTimeMissesItsCure")
 
 
-@known("JO5", seconds=1, strict=True)
-def test_no_key_that_a_second_lacks_is_renewed_after_a_restart_of_every_member():
-    simulate_with_control("EveryMemberRestartsJustAfterASecondAndTheOwnersTimeFallsBack")
-
-
 @known("QC1", seconds=40)
 def test_a_confirmation_that_old_nodes_missed_outlasts_a_restart_of_the_others(tmp_path):
     environment_of, set_clock = shifted_clocks(tmp_path)

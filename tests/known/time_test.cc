@@ -2,7 +2,6 @@
 
 #include "cluster/saved_number.h"
 #include "known/promised.h"
-#include "whole/harness/archive_script.h"
 #include "whole/harness/moved_clocks.h"
 
 namespace tercet::whole::time_test {
@@ -63,25 +62,6 @@ TEST_F(KnownTimeOfSeven, ANodeThatKnowsOfAVoidTimeMissesItsCure) {
   world.RunFor(60s);
   ASSERT_EQ(Say("SET k v"), "OK");
   Promised(Say("SET k v EX 30") == "OK", "an ordinary stop needs an operator");
-}
-
-TEST_F(KnownTimeOfSeven, EveryMemberRestartsJustAfterASecondAndTheOwnersTimeFallsBack) {
-  ArchiveOperator archive(cluster);
-  ASSERT_TRUE(Succeeded(archive.Start(24h, 1h)));
-  const UnixMs deadline = (world.TrueTime() + 4s) / 1s * 1000;
-  ASSERT_EQ(Say("SET k v PXAT " + std::to_string(deadline)), "OK");
-  world.RunFor(std::chrono::milliseconds(deadline) + 5ms - world.TrueTime());
-  ASSERT_EQ(Say("SET other v"), "OK");
-  if (Triggered()) {
-    const std::vector<std::string> members = Names(cluster.PlacementOf("k").members);
-    for (const std::string& node : members) cluster.host(node).Kill();
-    for (const std::string& node : members) Start(node);
-    world.RunFor(10ms);
-  }
-  for (const char* node : {"write-1", "write-2"}) Move(node, -900ms);
-  const bool renewed = Say("PERSIST k") == "1";
-  ASSERT_TRUE(Succeeded(archive.AwaitPresent()));
-  Promised(!renewed || archive.Export(deadline).value().contains("k"), "a second lacks a key that was renewed later");
 }
 
 }  // namespace

@@ -74,6 +74,19 @@ def test_the_manuals_examples_work_as_written():
         assert cluster.metrics("control-1")["tercet_cluster_archive_on"] == 1
 
 
+def test_an_export_that_names_no_state_takes_no_snapshot_that_has_later_seconds():
+    with small_cluster() as cluster:
+        snapshot = cluster.run("snapshot", "create", "--to=history").stdout.split()[-1]
+        assert export("--from=history") == {}
+        cluster.run("archive", "start", "--to=history")
+        load(cluster, ROWS)
+        cluster.run("archive", "stop")
+    said = refusal("export", "--from=history", "--out=out.jsonl")
+    assert "--at latest" in said and snapshot in said
+    assert export("--from=history", "--at=latest") == ROWS
+    assert export("--from=history", snapshot) == {}
+
+
 def test_a_later_start_keeps_the_times_that_it_leaves_out():
     with small_cluster() as cluster:
         start = ["archive", "start", "--to=history"]
@@ -212,9 +225,9 @@ def test_s3_takes_large_objects_and_outlasts_a_restart_with_new_credentials():
         load(cluster, large)
         with minio.running("second/secret+key"):
             snapshot = cluster.run("snapshot", "create", "--to=s3://history/prod/", *minio.flags).stdout.split()[-1]
-            assert export(*place) == {**ROWS, **large}
+            assert export(snapshot, *place) == {**ROWS, **large}
             with small_cluster("new") as new:
-                new.run("restore", *place)
+                new.run("restore", snapshot, *place)
                 assert export("--dir=new") == {**ROWS, **large}
             assert list(Path("minio/history").glob("**/part.2")), "no object was uploaded in parts"
             assert len(listing(*place)["times"]) == 1

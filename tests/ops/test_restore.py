@@ -75,7 +75,7 @@ def test_mistakes_and_damage_are_named_and_a_gateways_clients_are_told_to_wait()
         assert client.get("key") is None
 
         shutil.copytree("history", "damaged", ignore=shutil.ignore_patterns("files", "log"))
-        assert "damaged/" in refusal("restore", "--dir=new", "--from=damaged")
+        assert "damaged/" in refusal("restore", "--dir=new", "--from=damaged", snapshot)
         for words in (["GET", "key"], ["SET", "key", "v"], ["DBSIZE"], ["SCAN", "0"]):
             with pytest.raises(redis.ResponseError, match="^LOADING"):
                 client.execute_command(*words)

@@ -73,7 +73,7 @@ TEST_F(ArchiveLag, TheLatestSecondOutlastsTheBaseOfAnAbandonedChain) {
   const archive::Catalog catalog = archive::Catalog::Read(*place).value();
   int rivals = 0;
   for (ShardId shard = 0; shard < cluster.shape().shards; ++shard) {
-    archive::Base rival = place->ReadBase(catalog.BaseFor(shard, latest).Path()).value();
+    archive::Base rival = place->ReadBase(catalog.BaseFor(shard, {0, latest}).Path()).value();
     if (catalog.LastOf(rival.info) < latest + 10 * kSecondMs) continue;
     archive::Chain& chain = rival.info.chain;
     chain.previous = chain.id++;

@@ -8,7 +8,7 @@ namespace {
 
 class LateRenewal : public MovedClocks {
  protected:
-  LateRenewal() : MovedClocks({.shards = 1, .writes = 2, .merges = 1, .backups = 1}) {}
+  explicit LateRenewal(uint32_t merges = 1) : MovedClocks({.shards = 1, .writes = 2, .merges = merges, .backups = 1}) {}
 
   void BeginTheSecondOfADeadline(Task just_before = [] {}) {
     ASSERT_TRUE(Succeeded(archive_.Start(24h, 1h)));
@@ -33,6 +33,21 @@ class LateRenewal : public MovedClocks {
 TEST_F(LateRenewal, ByAnOwnerWhoseTimeFellBackRevivesNothing) {
   BeginTheSecondOfADeadline();
   Move(cluster.OwnerOf("k"), -200ms);
+  ExpectThatARenewalFindsItExpired();
+}
+
+// The others outnumber the members, and so keep the time running.
+struct LateRenewalAmongSeven : LateRenewal {
+  LateRenewalAmongSeven() : LateRenewal(4) {}
+};
+
+TEST_F(LateRenewalAmongSeven, AfterARestartOfEveryMemberRevivesNothing) {
+  BeginTheSecondOfADeadline();
+  const std::vector<std::string> members = Names(cluster.PlacementOf("k").members);
+  for (const std::string& node : members) cluster.host(node).Kill();
+  for (const std::string& node : members) Start(node);
+  world.RunFor(10ms);
+  for (const char* node : {"write-1", "write-2"}) Move(node, -900ms);
   ExpectThatARenewalFindsItExpired();
 }
 

@@ -12,13 +12,14 @@ TEST(FarCommands, ARestoreLoadsEveryRow) {
   TwoSites sites(1, {.shards = 4}, {.shards = 4});
   const Diary diary(sites.source);
   ASSERT_TRUE(Succeeded(sites.archive.Start()));
-  const auto rows = sites.archive.ExportSnapshot(sites.archive.TakeSnapshot().value());
+  const std::string id = sites.archive.TakeSnapshot().value();
+  const auto rows = sites.archive.ExportSnapshot(id);
   sites.CopyPlace();
   sites.LoseSource();
 
   Tool tool(sites.target);
   sites.target.world().SlowHost(tool.host(), {.delay = kOneWay});
-  ASSERT_TRUE(Succeeded(tool.Restore({}).Await()));
+  ASSERT_TRUE(Succeeded(tool.Restore({{id}}).Await()));
   EXPECT_TRUE(Succeeded(sites.TargetHolds(rows)));
 }
 

@@ -18,8 +18,9 @@ TEST_P(RestoreInto, ASnapshotTakenUnderLoadAndKillsIsOneInstant) {
   Nemesis nemesis(source, {"kill", "pause"}, {1s, 2s}, {});
   source.world().RunFor(3s);
   const uint64_t before = chain.acknowledged();
-  const auto rows = archive.ExportSnapshot(Snapshot());
-  ASSERT_TRUE(Succeeded(Run()));
+  const std::string id = Snapshot();
+  const auto rows = archive.ExportSnapshot(id);
+  ASSERT_TRUE(Succeeded(Run({{id}})));
   EXPECT_TRUE(Succeeded(TargetHolds(rows)));
   EXPECT_GE(chain.LastIn(*rows).value(), before);
 }
@@ -45,10 +46,10 @@ TEST_P(RestoreInto, VersionsStillRefuseLateWritesAndAreForgottenInTheirTime) {
     ASSERT_TRUE(writer.Insist(SetIfNewer(key, "v", 7)).applied);
     ASSERT_TRUE(!key.starts_with("gone") || writer.Insist(Del({key})).number == 1);
   }
-  Snapshot();
+  const std::string id = Snapshot();
   LoseSource();
   world.RunFor(150s);  // The new cluster's own age must not count.
-  ASSERT_TRUE(Succeeded(Run()));
+  ASSERT_TRUE(Succeeded(Run({{id}})));
   for (const Duration wait : {0s, 90s}) {
     world.RunFor(wait);
     for (const std::string& key : keys) EXPECT_FALSE(client.Insist(SetIfNewer(key, "late", 6)).applied) << key;
@@ -59,7 +60,7 @@ TEST_P(RestoreInto, VersionsStillRefuseLateWritesAndAreForgottenInTheirTime) {
 }
 
 TEST_P(RestoreInto, ClientsGetLoadingUntilAnotherCommandHasFinishedIt) {
-  Archive();
+  source.world().RunFor(8s);
   const std::string id = Snapshot();
   {
     Tool first(target);
@@ -71,7 +72,9 @@ TEST_P(RestoreInto, ClientsGetLoadingUntilAnotherCommandHasFinishedIt) {
   EXPECT_THAT(target.Status().value().at("troubles").dump(), HasSubstr("run it again"));
   EXPECT_THAT(ErrorOf(Tool(target).TakeOver(true).Await()), HasSubstr("still loading"));
   Snapshot();
-  EXPECT_THAT(Run().value(), HasSubstr(id));
+  Tool second(target);
+  EXPECT_THAT(second.Restore({}).Await().value(), HasSubstr(id));
+  EXPECT_THAT(second.output(), HasSubstr("may have later"));
   EXPECT_TRUE(Succeeded(TargetHolds(archive.ExportSnapshot(id))));
   EXPECT_THAT(Run().value(), HasSubstr(id));
   ASSERT_EQ(client.Insist(Set("new", "v")).error, "");
@@ -117,7 +120,7 @@ TEST_F(Restore, OnlyTheSameWishGoesOnWithWhatAnInterruptedCommandBegan) {
   const UnixMs late = Present();
   LoseSource();
   for (const auto& [order, name] :
-       {std::pair{At(early), FormatTime(early)}, {Order{}, id}, {At(early), FormatTime(early)}}) {
+       {std::pair{At(early), FormatTime(early)}, {Order{{id}}, id}, {At(early), FormatTime(early)}}) {
     Tool tool(target);
     tool.host().StallPool(Pool::kMerge, true);
     ASSERT_TRUE(Succeeded(tool.Restore(order).AwaitOutput("Loaded 0")));
@@ -180,8 +183,9 @@ TEST_F(Restore, AnArchiveOfTheNewClusterHasWhatWasLoaded) {
   ArchiveOperator own(target, "/own");
   ASSERT_TRUE(Succeeded(own.Start()));
   Archive();
-  const auto rows = archive.ExportSnapshot(Snapshot()).value();
-  ASSERT_TRUE(Succeeded(Run()));
+  const std::string id = Snapshot();
+  const auto rows = archive.ExportSnapshot(id).value();
+  ASSERT_TRUE(Succeeded(Run({{id}})));
   EXPECT_EQ(own.Export(own.AwaitPresent().value()).value().size(), rows.size());
   EXPECT_EQ(own.Verify(), "");
 }
@@ -250,14 +254,15 @@ TEST_F(Restore, ACommandThatFindsANewerBaseGoesOnWithTheOneThatAnotherHasBegun) 
 
 TEST_F(Restore, FullDisksAreNamedAndTheClusterStaysClosedUntilThereIsRoom) {
   Archive();
-  const auto rows = archive.ExportSnapshot(Snapshot());
+  const std::string id = Snapshot();
+  const auto rows = archive.ExportSnapshot(id);
   LoseSource();
   for (const std::string& name : target.Nodes(Role::kMerge)) {
     sim::Drive& drive = target.host(name).drive();
     drive.faults().capacity_bytes = drive.used_bytes() + 64 * kKiB;
   }
   Tool tool(target);
-  ASSERT_TRUE(Succeeded(tool.Restore({}).AwaitOutput("full")));
+  ASSERT_TRUE(Succeeded(tool.Restore({{id}}).AwaitOutput("full")));
   ExpectLoading();
   for (const std::string& name : target.Nodes(Role::kMerge)) target.host(name).drive().faults() = {};
   ASSERT_TRUE(Succeeded(tool.Await()));
@@ -266,11 +271,12 @@ TEST_F(Restore, FullDisksAreNamedAndTheClusterStaysClosedUntilThereIsRoom) {
 
 TEST_F(Restore, MergeNodesThatJoinMeanwhileGetTheirFiles) {
   Archive();
-  const auto rows = archive.ExportSnapshot(Snapshot());
+  const std::string id = Snapshot();
+  const auto rows = archive.ExportSnapshot(id);
   LoseSource();
   Tool tool(target);
   tool.host().StallPool(Pool::kMerge, true);
-  ASSERT_TRUE(Succeeded(tool.Restore({}).AwaitOutput("Loaded 0")));
+  ASSERT_TRUE(Succeeded(tool.Restore({{id}}).AwaitOutput("Loaded 0")));
   for (const std::string& name : target.Nodes(Role::kMerge)) {
     target.Add(Role::kMerge);
     target.host(name).CutPower();
@@ -283,12 +289,13 @@ TEST_F(Restore, MergeNodesThatJoinMeanwhileGetTheirFiles) {
 
 TEST_F(Restore, OneCommandOutlastsTheLossOfANodeOfEachRoleAndOfTheControllers) {
   Archive();
-  const auto rows = archive.ExportSnapshot(Snapshot());
+  const std::string id = Snapshot();
+  const auto rows = archive.ExportSnapshot(id);
   LoseSource();
   ASSERT_TRUE(Succeeded(target.Configure("trust_disks", 1)));  // One member stays away, and another restarts.
   copy().faults().delay = 300ms;
   Tool tool(target);
-  tool.Restore({});
+  tool.Restore({{id}});
   ASSERT_TRUE(world.RunUntil([this] { return world.counter("deep.pulled_bytes") > 0; }, 60s));
   for (const char* name : {"merge-1", "write-1", "backup-1", "control-1", "control-2"}) {
     ASSERT_FALSE(tool.ended());

@@ -1,6 +1,33 @@
 #include "archive/read/moment.h"
 
+#include <fmt/core.h>
+
+#include "archive/read/staleness.h"
+#include "base/calendar.h"
+#include "base/quantity.h"
+
 namespace tercet::archive {
+namespace {
+
+// The lag that status calls a trouble.
+constexpr UnixMs kOldFromMs = 60 * kSecondMs;
+
+Result<RestorePoint> ChooseSecond(const Catalog& catalog, const Wish& wish) {
+  if (wish.time && wish.era) {
+    const RestorePoint begun{*wish.era, *wish.time};
+    if (catalog.Has(0, catalog.shard_count(), begun)) return begun;
+  }
+  Result<RestorePoint> chosen = catalog.Choose(wish.time);
+  if (!chosen) return chosen;
+  if (wish.era && wish.era != chosen->era) {
+    return Fail(Code::kNotFound, fmt::format("the archive no longer has {} from before its clocks were set back",
+                                             FormatTime(chosen->second)));
+  }
+  if (wish.time || wish.follows) return chosen;
+  return CheckEndsWith(catalog, *chosen).map([&] { return *chosen; });
+}
+
+}  // namespace
 
 Result<Moment> Moment::OfSnapshot(const Place& place, const std::string& id) {
   return place.ReadSnapshot(id).map([&id](Snapshot snapshot) {
@@ -12,24 +39,40 @@ Result<Moment> Moment::OfSnapshot(const Place& place, const std::string& id) {
   });
 }
 
-Result<Moment> Moment::At(const Place& place, std::optional<UnixMs> time) {
-  const Result<Catalog> catalog = Catalog::Read(place);
-  if (!catalog) return Fail(catalog.error());
-  return catalog->Choose(time).map([&](UnixMs chosen) { return OfSecond(place, *catalog, chosen); });
-}
-
-Moment Moment::OfSecond(const Place& place, const Catalog& catalog, UnixMs time) {
+Moment Moment::OfSecond(const Place& place, const Catalog& catalog, RestorePoint point) {
   Moment moment;
-  moment.time_ = time;
-  for (ShardId shard = 0; shard < place.label().shard_count; ++shard)
-    moment.bases_.push_back(catalog.bases(shard).empty() ? BaseInfo() : catalog.BaseFor(shard, time));
+  moment.time_ = point.second;
+  moment.era_ = point.era;
+  for (ShardId shard = 0; shard < place.label().shard_count; ++shard) {
+    moment.bases_.push_back(catalog.bases(shard).empty() ? BaseInfo() : catalog.BaseFor(shard, point));
+    moment.repeated_ |= std::ranges::any_of(catalog.bases(shard), [&](const BaseInfo& base) {
+      return base.chain.era > point.era && base.from <= point.second && point.second <= catalog.LastOf(base);
+    });
+  }
   return moment;
 }
 
 Result<Moment> Moment::Find(const Place& place, const Wish& wish) {
-  if (wish.given()) return wish.by_time ? At(place, wish.time) : OfSnapshot(place, wish.snapshot);
-  return place.ListSnapshots().and_then(
-      [&](const auto& ids) { return ids.empty() ? At(place, std::nullopt) : OfSnapshot(place, ids.back()); });
+  if (!wish.by_time && !wish.snapshot.empty()) return OfSnapshot(place, wish.snapshot);
+  const auto ids = wish.by_time ? std::vector<std::string>() : place.ListSnapshots();
+  if (!ids) return Fail(ids.error());
+  const Result<Catalog> catalog = Catalog::Read(place);
+  if (!catalog) return Fail(catalog.error());
+  if (ids->empty())
+    return ChooseSecond(*catalog, wish).map([&](RestorePoint point) { return OfSecond(place, *catalog, point); });
+  return OfSnapshot(place, ids->back()).and_then([&](Moment moment) {
+    return CheckEndsWith(*catalog, ids->back(), *moment.snapshot_).map([&] { return std::move(moment); });
+  });
+}
+
+// Only a clock tells that a whole archive has fallen behind, or has been stopped.
+std::string Moment::Caveat(const Wish& wish, UnixMs now) const {
+  if (repeated_)
+    return fmt::format("The clocks showed {} twice. This is the state from before they were set back.",
+                       FormatTime(time_));
+  if (wish.time || !wish.snapshot.empty() || now < time_ + kOldFromMs) return "";
+  return fmt::format("The archive ends {} ago by this machine's clock, and lacks any later writes.",
+                     FormatDuration(std::chrono::milliseconds(now - time_)));
 }
 
 Route Moment::RouteOf(ShardId shard) const {

@@ -61,6 +61,7 @@ struct ShardState {
   bool switched_off = false;  // As in the Inspect of `asked`.
   uint64_t lease_ms = 0;      // As in the Apply of `drained`.
   bool takes_rest = false;    // The cluster has features::kSourceLease.
+  bool keeps_era = false;     // The cluster has features::kEras.
 };
 
 struct Inspect {

@@ -15,7 +15,7 @@ struct Filling {
 // For shards of a standby of `shard_count` that follows, each with the earliest second that it can use. They get a
 // second of the whole archive if that is later. Otherwise some get one that their own sources have, so that a shard of
 // the source that is down holds no other back. `begun` is a second that some of them have begun to load.
-Result<Filling> FindRefill(const archive::Place& place, size_t shard_count, std::map<ShardId, UnixMs> earliest,
-                           std::optional<UnixMs> begun);
+Result<Filling> FindRefill(const archive::Place& place, size_t shard_count,
+                           const std::map<ShardId, RestorePoint>& earliest, std::optional<RestorePoint> begun);
 
 }  // namespace tercet::restore

@@ -119,6 +119,7 @@ void Restorer::OnSurvey(States states) {
   std::erase_if(cut_off_, [&](const auto& entry) {
     const ShardState& state = states[entry.first];
     return state.restoration.stage != Stage::kFollowing || state.time.wall > entry.second.time ||
+           state.restoration.origin.era != entry.second.era ||
            (entry.second.set_back_in != 0 && entry.second.set_back_in != state.restoration.round);
   });
   if (!cut_off_.empty())
@@ -176,16 +177,17 @@ void Restorer::Fill(States states, std::vector<ShardId> unfilled) {
   if (in_use.empty()) unfilled = ShardsWhere(states, Unfilled);
   const Restoration& model = states[in_use.empty() || apart ? unfilled.front() : in_use.front()].restoration;
   archive::Wish wish = order_.wish;
-  if (apart) wish.time.reset();
+  wish.follows = order_.goal == Stage::kFollowing;
+  std::optional<archive::Wish> instead;  // The state that was the latest may have expired since.
+  if (in_use.empty()) instead = wish;
+  std::optional<RestorePoint> resumed;
   if (Suits(model.origin) && cut_off_.empty()) {
-    wish = {model.origin.snapshot, model.origin.snapshot.empty(), model.origin.time};
+    wish = {model.origin.snapshot, model.origin.snapshot.empty(), model.origin.time, model.origin.era};
+    resumed = RestorePoint{model.origin.era, model.origin.time};
   } else if (begun_ && !apart) {
     return End(Fail(Code::kInvalid, "another restore has taken the cluster over"));
   }
-  if (apart) return Refill(std::move(states), unfilled, wish.time);
-  // The state that was the latest may have expired since.
-  std::optional<archive::Wish> instead;
-  if (in_use.empty()) instead = order_.wish;
+  if (apart) return Refill(std::move(states), unfilled, resumed);
   const auto find = [place = context_.place, wish, instead] {
     auto moment = archive::Moment::Find(*place, wish);
     return moment || !instead || MayPass(moment.error()) ? moment : archive::Moment::Find(*place, *instead);
@@ -196,14 +198,16 @@ void Restorer::Fill(States states, std::vector<ShardId> unfilled) {
           });
 }
 
-void Restorer::Refill(States states, const std::vector<ShardId>& unfilled, std::optional<UnixMs> begun) {
-  std::map<ShardId, UnixMs> earliest;
+void Restorer::Refill(States states, const std::vector<ShardId>& unfilled, std::optional<RestorePoint> begun) {
+  std::map<ShardId, RestorePoint> earliest;
   for (const ShardId shard : unfilled) {
     const Restoration& now = states[shard].restoration;
-    if (now.stage == Stage::kLoaded && now.origin.time == begun && begun_ && Fills(states[shard], *begun_)) continue;
+    if (now.stage == Stage::kLoaded && begun == RestorePoint{now.origin.era, now.origin.time} && begun_ &&
+        Fills(states[shard], *begun_))
+      continue;
     const Stranded stranded = cut_off_.contains(shard) ? cut_off_.at(shard) : Stranded();
-    earliest[shard] =
-        stranded.set_back_in != 0 ? stranded.set_back_to : std::max(states[shard].time.wall, stranded.time);
+    earliest[shard] = {now.origin.era, stranded.set_back_in != 0 ? stranded.set_back_to
+                                                                 : std::max(states[shard].time.wall, stranded.time)};
   }
   const auto find = [place = context_.place, count = states.size(), earliest, begun] {
     return FindRefill(*place, count, earliest, begun);
@@ -215,19 +219,35 @@ void Restorer::Refill(States states, const std::vector<ShardId>& unfilled, std::
 
 // The first shard goes alone, so that of several commands that start together, one wins and the others join it.
 void Restorer::Begin(States states, const std::vector<ShardId>& unfilled, archive::Moment moment) {
+  if (moment.era() != 0 && !std::ranges::all_of(states, &ShardState::keeps_era))
+    return End(Fail(Code::kInvalid,
+                    "the source's clocks were set back, and the cluster needs `tercet upgrade` for the seconds since"));
+  // A second of another era than a shard's is later, whatever its time. FindRefill has seen to that.
+  const auto comparable = [&](ShardId shard) {
+    return Contains(unfilled, shard) && states[shard].restoration.origin.era == moment.era();
+  };
   const auto too_early = [&](const auto& entry) {
-    return entry.second.set_back_in != 0 && entry.second.set_back_to > moment.time() && Contains(unfilled, entry.first);
+    return entry.second.set_back_in != 0 && entry.second.set_back_to > moment.time() && comparable(entry.first);
   };
   // The archive has changed since the follower looked, so that must look again.
   if (std::erase_if(cut_off_, too_early) > 0) return context_.runtime.After(1s, life_.Bind([this] { TakeTurn(); }));
   // The archive's slowest shard may be behind these.
   const auto ahead = [&](const auto& entry) {
-    return entry.second.set_back_in == 0 && states[entry.first].time.wall > moment.time() &&
-           Contains(unfilled, entry.first);
+    return entry.second.set_back_in == 0 && states[entry.first].time.wall > moment.time() && comparable(entry.first);
   };
   if (std::ranges::any_of(cut_off_, ahead)) return context_.runtime.After(1s, life_.Bind([this] { TakeTurn(); }));
-  const Origin origin{context_.place->label().id, moment.snapshot_id(), moment.time(), HowAsked(order_.wish)};
-  if (std::exchange(begun_, origin) != origin) context_.notice(fmt::format("Restoring {}.", Name(origin)));
+  const Origin origin{context_.place->label().id, moment.snapshot_id(), moment.time(), HowAsked(order_.wish),
+                      moment.era()};
+  if (std::exchange(begun_, origin) != origin) {
+    context_.notice(fmt::format("Restoring {}.", Name(origin)));
+    const bool resumes = origin.asked != Origin::Asked::kByName && std::ranges::any_of(states, [&](const auto& state) {
+                           return state.restoration.origin == origin;
+                         });
+    const std::string caveat = resumes
+                                   ? "An earlier command began with that, and the archive may have later states by now."
+                                   : moment.Caveat(order_.wish, context_.runtime.WallClock() / 1ms);
+    if (!caveat.empty() && order_.goal != Stage::kFollowing) context_.notice(caveat);
+  }
   std::vector<ShardId> shards = unfilled;
   std::erase_if(shards, [&](ShardId shard) { return Fills(states[shard], origin); });
   if (shards.empty()) {
@@ -246,7 +266,8 @@ void Restorer::Begin(States states, const std::vector<ShardId>& unfilled, archiv
   const auto begin = [&owners = context_.owners, origin, cut_off = cut_off_](ShardId shard, const ShardState& state,
                                                                              Callback<Result<ShardState>> answered) {
     const uint64_t round = state.restoration.round;
-    const bool sets_back = cut_off.contains(shard) && cut_off.at(shard).set_back_in == round;
+    const bool sets_back = state.restoration.origin.era != origin.era ||
+                           (cut_off.contains(shard) && cut_off.at(shard).set_back_in == round);
     owners.Ask(restore::Begin{shard, round, origin, sets_back}, std::move(answered));
   };
   auto go_on = [this, shards, unfilled, origin, moment = std::move(moment)](Result<States> now) mutable {

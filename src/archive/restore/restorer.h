@@ -25,7 +25,7 @@ class Restorer {
   void OnSurvey(States states);
   void Refuse(States states, Error why);
   void Fill(States states, std::vector<ShardId> unfilled);
-  void Refill(States states, const std::vector<ShardId>& unfilled, std::optional<UnixMs> begun);
+  void Refill(States states, const std::vector<ShardId>& unfilled, std::optional<RestorePoint> begun);
   void Begin(States states, const std::vector<ShardId>& unfilled, archive::Moment moment);
   void Follow(const States& states, const std::vector<ShardId>& shards);
   void Fence(States states);

@@ -66,9 +66,14 @@ Tail::Tail(std::shared_ptr<const archive::Place> place, std::span<const ShardSta
     const UnixMs time = states[shard].time.wall;
     targets_[shard] = {states[shard].restoration.chains, time, {}, states[shard].restoration.round};
     targets_[shard].ahead_until = states[shard].restoration.ahead_until;
+    const ClockEra era = targets_[shard].era = states[shard].restoration.origin.era;
     const Counterparts others(shard, shard_count_, place_->label().shard_count);
-    for (ShardId source = others.first; source < others.end; ++source)
-      sources_[source].wanted_from = std::min(sources_[source].wanted_from, time);
+    for (ShardId id = others.first; id < others.end; ++id) {
+      Source& source = sources_[id];
+      if (RestorePoint{era, time} > RestorePoint{source.era, source.wanted_from}) continue;
+      source.era = era;
+      source.wanted_from = time;
+    }
   }
 }
 
@@ -116,9 +121,9 @@ void Tail::WeighFences(std::vector<std::string> fences, uint64_t standby, News& 
 Result<> Tail::FindRoutes() {
   return Catalog::Read(*place_).map([this](const Catalog& catalog) {
     for (auto& [shard, source] : sources_) {
-      if (catalog.bases(shard).empty()) continue;
-      const archive::BaseInfo& base = catalog.BaseFor(shard, source.wanted_from);
-      if (base.from > source.wanted_from || catalog.LastOf(base) < source.wanted_from) continue;
+      const RestorePoint wanted{source.era, source.wanted_from};
+      if (!catalog.Has(shard, shard + 1, wanted)) continue;
+      const archive::BaseInfo& base = catalog.BaseFor(shard, wanted);
       source.route.emplace(base, archive::Route::Goal());
       source.object_time = base.log_from;
       source.seen_upto = catalog.bases(shard).back().archived;
@@ -347,11 +352,10 @@ std::vector<Apply> Tail::RestOf(ShardId shard) const {
   return parts;
 }
 
-UnixMs Tail::LatestBeside(ShardId source, const Catalog& catalog) const {
+std::optional<RestorePoint> Tail::LatestBeside(ShardId source, const Catalog& catalog) const {
   const size_t count = place_->label().shard_count;
   const Counterparts sources(Counterparts(source, count, shard_count_).first, shard_count_, count);
-  const std::vector<TimeSpan> times = catalog.TimesOf(sources.first, sources.end);
-  return times.empty() ? 0 : times.back().last;
+  return catalog.LatestOf(sources.first, sources.end);
 }
 
 Result<> Tail::LookIntoStuck(Instant now, News& news) {
@@ -366,22 +370,18 @@ Result<> Tail::LookIntoStuck(Instant now, News& news) {
   const Result<Catalog> catalog = Catalog::Read(*place_);
   if (!catalog) return Fail(catalog.error());
   next_look_ = now + kStuckAfter;
-  const std::vector<TimeSpan> times = catalog->Times();
   for (const ShardId shard : stuck) {
     Source& source = sources_.at(shard);
-    const UnixMs reached = std::max(source.second, source.wanted_from);
-    UnixMs latest = times.empty() ? 0 : times.back().last;
-    bool set_back = !times.empty() && catalog->FollowsThoughEarlier(shard, latest, reached);
-    const bool alone = latest <= reached && !set_back;
+    const RestorePoint reached{source.era, std::max(source.second, source.wanted_from)};
+    const auto follows = [&](std::optional<RestorePoint> point) {
+      return point && catalog->Follows(shard, *point, reached);
+    };
+    const bool alone = !follows(catalog->Latest());
     if (alone && (now - *source.stuck_since < kLoadsAloneAfter || !catalog->problems().empty())) continue;
-    if (alone) {
-      latest = LatestBeside(shard, *catalog);
-      set_back = latest != 0 && catalog->FollowsThoughEarlier(shard, latest, reached);
-    }
-    const std::vector<TimeSpan> own = catalog->TimesOf(shard, shard + 1);
-    source.stranded = latest <= reached && !set_back && !own.empty() && own.back().last > reached;
-    if (latest <= reached && !set_back) continue;
-    const archive::BaseInfo& base = catalog->BaseFor(shard, latest);
+    const std::optional<RestorePoint> latest = alone ? LatestBeside(shard, *catalog) : catalog->Latest();
+    source.stranded = !follows(latest) && follows(catalog->LatestOf(shard, shard + 1));
+    if (!latest || !follows(latest)) continue;
+    const archive::BaseInfo& base = catalog->BaseFor(shard, *latest);
     if (source.route && base.chain.id == source.route->base().chain.id && base.covered <= source.route->reached()) {
       if (alone) continue;
       return source.damage ? Fail(*source.damage) : source.route->Outcome(*place_);
@@ -389,10 +389,13 @@ Result<> Tail::LookIntoStuck(Instant now, News& news) {
     const Counterparts ours(shard, place_->label().shard_count, shard_count_);
     for (ShardId target = ours.first; target < ours.end; ++target) {
       const auto found = targets_.find(target);
+      if (found == targets_.end()) continue;
+      const Target& own = found->second;
+      const bool set_back = own.era == reached.era && latest->era == reached.era && latest->second <= reached.second;
       // An earlier second would take back keys of its rest.
-      if (found != targets_.end() && (set_back || latest >= found->second.ahead_until))
-        news.cut_off[target] = {std::max({source.second, found->second.time, found->second.ahead_until}),
-                                set_back ? found->second.round : 0, latest};
+      if (!set_back && latest->era == own.era && latest->second < own.ahead_until) continue;
+      news.cut_off[target] = {std::max({source.second, own.time, own.ahead_until}), set_back ? own.round : 0,
+                              latest->second, own.era};
     }
   }
   for (const ShardId shard : stuck) {

@@ -15,6 +15,7 @@ struct Stranded {
   // Unless zero, the Restoration::round in which the archive's latest second came after it, though it is named earlier.
   uint64_t set_back_in = 0;
   UnixMs set_back_to = 0;  // That second. An earlier one may be from before the step.
+  ClockEra era = 0;        // Of both times.
 };
 using Times = std::map<ShardId, Stranded>;
 
@@ -56,6 +57,7 @@ class Tail {
   // A shard of the archive.
   struct Source {
     std::optional<archive::Route> route;  // Empty if no chain has the second that is wanted next.
+    ClockEra era = UINT32_MAX;            // The earliest of its targets.
     UnixMs wanted_from = UINT64_MAX;
     UnixMs second = 0;       // The last that has begun. It has given all writes before it.
     UnixMs object_time = 0;  // Of the last section that it took.
@@ -78,6 +80,7 @@ class Tail {
     std::map<UnixMs, std::string> seconds;  // Later writes, by the start of their second. See `ahead_until`.
     uint64_t round = 0;                     // These two are as in Restoration.
     UnixMs ahead_until = 0;
+    ClockEra era = 0;  // As in Origin.
 
     // Those that it holds, as a request with no entries.
     Apply Rest(ShardId shard) const;
@@ -103,8 +106,8 @@ class Tail {
   Result<> TakeBatch(ShardId source, UnixMs second, std::string_view batch);
   void CutSteps(ShardId shard, Target& target, News& news);
   Ending EndingOf(ShardId shard) const;
-  // The latest second of all the sources that share a target with this one, or zero.
-  UnixMs LatestBeside(ShardId source, const archive::Catalog& catalog) const;
+  // The latest second of all the sources that share a target with this one.
+  std::optional<RestorePoint> LatestBeside(ShardId source, const archive::Catalog& catalog) const;
   Result<> LookIntoStuck(Instant now, News& news);
 
   const std::shared_ptr<const archive::Place> place_;

@@ -61,7 +61,8 @@ bool ChainWriter::Take(const Record& record) {
     // A clock that has been set back may be the wrong one, and leap forward again.
     const bool doubtful = taken_.time_unknown || taken_.second < chain_.previous_last;
     const bool vague = taken_.second != 0 && *second > taken_.second + (doubtful ? kLongestUnknownMs : kLongestGapMs);
-    if (known && (vague || SetBack(taken_.second, *second))) return false;
+    if (taken_.second == 0) chain_.era = EraOf(record);
+    if (known && (vague || SetBack(taken_.second, *second) || EraOf(record) != chain_.era)) return false;
     if (*second > taken_.second) taken_.round_at_second = taken_.round;
     taken_.second = std::max(taken_.second, *second);
     taken_.time_unknown = !known;
@@ -117,18 +118,21 @@ void ChainWriter::Precede(Chain& next) const {
   next.fell_from = chain_.fell_from;
   next.highest_fall = chain_.highest_fall;
   next.flawed_from = base_ ? flawed_from_ : chain_.flawed_from;
-  if (next.flawed_from != 0)
-    next.before_flaw = flawed_from_ > chain_.first ? flawed_from_ - kSecondMs : BeforeHole(chain_);
+  const bool readable = base_ && (flawed_from_ == 0 || flawed_from_ > chain_.first);
+  if (next.flawed_from != 0) next.before_flaw = readable ? flawed_from_ - kSecondMs : BeforeHole(chain_);
+  next.era_before_hole = readable ? chain_.era : chain_.era_before_hole;
 }
 
 ArchivedShard ChainWriter::Describe() const {
   if (flawed_from_ != 0) {
     Chain next;
     Precede(next);
-    return {shard_, next.before_flaw};
+    return {.shard = shard_, .until = next.before_flaw, .era = next.era_before_hole};
   }
-  if (!base_ || archived_.second < chain_.first) return {shard_, BeforeHole(chain_)};
-  return {shard_, archived_.second, chain_.first, BeforeHole(chain_), audited_round_, chain_.flawed_from, chain_.run};
+  if (!base_ || archived_.second < chain_.first)
+    return {.shard = shard_, .until = BeforeHole(chain_), .era = chain_.era_before_hole};
+  return {shard_,     archived_.second, chain_.first,          BeforeHole(chain_), audited_round_, chain_.flawed_from,
+          chain_.run, chain_.era,       chain_.era_before_hole};
 }
 
 }  // namespace tercet::archive

@@ -23,7 +23,8 @@ class ChainWriter {
   // Whether this goes on from all that the place has, of which `found` is the end.
   bool Leads(const std::optional<ChainWriter>& found) const;
 
-  // Returns false, and does not take the record, if it shows that the seconds before it can't be told apart.
+  // Returns false, and does not take the record, if it shows that the seconds before it can't be told apart, or if
+  // it is of another era.
   // Requires: its index is next().
   bool Take(const Record& record);
   // Over records that a salvage gave up.

@@ -83,7 +83,8 @@ std::vector<Flag> MomentFlags::With(std::vector<Flag> more) {
     return ParseTime(text).map([this](UnixMs parsed) { time = parsed; });
   };
   more.push_back(
-      {"ID", SnapshotName(snapshot), "A snapshot. Default: the latest, or if there is none, the latest second."});
+      {"ID", SnapshotName(snapshot),
+       "A snapshot. Default: the latest if the archive ends with it, or with no snapshot the latest second."});
   more.push_back({"--at", {"TIME", take}, "A second instead, such as 2027-01-08T15:04:05Z, or latest."});
   return more;
 }
@@ -94,6 +95,8 @@ Result<archive::Moment> MomentFlags::Find(const archive::Place& place,
   if (!moment) return moment;
   const std::string& id = moment->snapshot_id();
   notice(fmt::format("Reading {}.", id.empty() ? "as of " + FormatTime(moment->time()) : "the snapshot " + id));
+  const UnixMs now = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+  if (const std::string caveat = moment->Caveat(*this, now); !caveat.empty()) notice(caveat);
   return moment;
 }
 

@@ -315,6 +315,9 @@ void Archivist::Tick() {
   UnixMs until = progress_.shards.size() < context_.cluster.shard_count ? progress_.inherited_until : UINT64_MAX;
   for (const auto& [id, heard] : progress_.shards) until = std::min(until, heard.shard.until);
   progress_.until = std::max(until, Since());
+  const bool all_heard = progress_.shards.size() == context_.cluster.shard_count;
+  progress_.slowest = all_heard ? RestorePoint{UINT32_MAX} : progress_.inherited_slowest;
+  for (const auto& [id, heard] : progress_.shards) progress_.slowest = std::min(progress_.slowest, heard.shard.last());
   progress_.cut_off.clear();
   for (const Node* backup : BackupsThatAreUp()) {
     if (!reports_.at(backup->id()).checked) progress_.cut_off.push_back(backup->id());
@@ -345,11 +348,18 @@ void Archivist::Hurry(ArchiveOrder& order) const {
   order.base_every_ms = std::min(order.base_every_ms, kSecondMs + waited_ms / 2);
 }
 
+void Archivist::NoteTime(const ArchiveReport& report) {
+  if (report.now == 0) return;
+  if (report.era > era_) lags_from_ = report.now - std::min(report.now, progress_.slowest.second != 0 ? LagMs() : 0);
+  now_ = report.now;
+  era_ = report.era;
+}
+
 void Archivist::OnCheckIn(const CheckIn& check_in, CheckInReply& reply) {
   const ArchiveReport& report = check_in.report.archive;
   if (check_in.node.role == Role::kBackup) reports_[check_in.node.process.node] = report;
   heard_a_node_ |= check_in.cluster_id != 0 && check_in.cluster_id == context_.cluster.cluster_id;
-  if (report.now != 0) now_ = report.now;
+  NoteTime(report);
   if (report.awaits_bases == order().snapshot && std::exchange(hurried_for_, order().snapshot) != order().snapshot)
     hurried_since_ = context_.runtime.Now();
   const bool lazy = check_in.node.role == Role::kBackup && !features::kArchiveMarks.In(check_in.build.versions.newest);
@@ -359,11 +369,15 @@ void Archivist::OnCheckIn(const CheckIn& check_in, CheckInReply& reply) {
       Adopt(news->order);
       in_force_ = order();
     }
-    if (news->order.run == order().run)
+    if (news->order.run == order().run) {
       progress_.inherited_until = std::max(progress_.inherited_until, news->archived_until);
+      const RestorePoint slowest = news->slowest.second != 0 ? news->slowest : RestorePoint{0, news->archived_until};
+      progress_.inherited_slowest = std::max(progress_.inherited_slowest, slowest);
+    }
   }
   if (in_force_.revision != 0)
-    reply.archive = {in_force_, progress_.until != 0 ? progress_.until : progress_.inherited_until, progress_.cut_off};
+    reply.archive = {in_force_, progress_.until != 0 ? progress_.until : progress_.inherited_until, progress_.cut_off,
+                     progress_.until != 0 ? progress_.slowest : progress_.inherited_slowest};
   if (reply.archive && lazy) Hurry(reply.archive->order);
   if (!order().on() || report.run != order().run) return;
   const Instant now = context_.runtime.Now();
@@ -372,10 +386,10 @@ void Archivist::OnCheckIn(const CheckIn& check_in, CheckInReply& reply) {
     if (shard.run != 0 && shard.run != order().run) continue;
     if (shard.run != 0) progress_.first = std::min(progress_.first, shard.since);
     Heard& heard = progress_.shards[shard.shard];
-    if (shard.until < heard.shard.until && now - heard.at <= kReportCountsFor) continue;
+    if (shard.last() < heard.shard.last() && now - heard.at <= kReportCountsFor) continue;
     // A backup that has just taken the chain over has yet to audit it.
     if (shard.since != 0 && shard.since == heard.shard.since) shard.round = std::max(shard.round, heard.shard.round);
-    heard = {shard, now, shard.round == heard.shard.round ? std::min(heard.round_from, shard.until) : shard.until};
+    heard = {shard, now, shard.round == heard.shard.round ? std::min(heard.round_from, shard.last()) : shard.last()};
   }
 }
 
@@ -383,12 +397,13 @@ void Archivist::Describe(Outlook& outlook) const {
   if (!order().on()) return;
   ArchiveView& view = outlook.archive.emplace();
   view.order = order();
-  view.latest = Latest();
-  view.lag_ms = now_ - std::min(now_, std::max(progress_.until, Since()));
+  const RestorePoint latest = LatestPoint();
+  view.latest = latest.second;
+  view.lag_ms = LagMs();
   view.foreign = !ForeignHistory().empty();
   view.error = view.foreign ? ForeignHistory() : FirstError();
   for (const auto& [id, heard] : progress_.shards) {
-    if (view.latest >= heard.round_from) view.rounds += heard.shard.round;
+    if (latest >= heard.round_from) view.rounds += heard.shard.round;
     TimeSpan hole{heard.shard.before_hole + kSecondMs, heard.shard.since - kSecondMs};
     if (hole.first <= Since()) hole.first = heard.shard.flawed_from;
     const bool recent = hole.first > Since() && hole.last + order().keep_for_ms > now_;
@@ -429,14 +444,25 @@ std::string Archivist::FirstError() const {
   return "";
 }
 
-UnixMs Archivist::Latest() const {
-  UnixMs latest = progress_.until;
-  for (UnixMs tried = 0; std::exchange(tried, latest) != latest;) {
+RestorePoint Archivist::LatestPoint() const {
+  RestorePoint latest = progress_.slowest;
+  for (RestorePoint tried; std::exchange(tried, latest) != latest;) {
     for (const auto& [id, heard] : progress_.shards) {
-      if (latest < heard.shard.since) latest = std::min(latest, heard.shard.before_hole);
+      const ArchivedShard& shard = heard.shard;
+      if (shard.since != 0 && latest < RestorePoint{shard.era, shard.since})
+        latest = std::min(latest, {shard.era_before_hole, shard.before_hole});
     }
   }
-  return latest > Since() ? latest : 0;
+  return latest.second > Since() ? latest : RestorePoint();
+}
+
+// A second of an earlier era can't be compared with the present time, and may well lie after it.
+uint64_t Archivist::LagMs() const {
+  const RestorePoint latest = LatestPoint();
+  const UnixMs from = latest.era >= era_   ? std::max(latest.second, Since())
+                      : latest.second != 0 ? lags_from_
+                                           : std::max(lags_from_, Since());
+  return now_ - std::min(now_, from);
 }
 
 }  // namespace tercet::control

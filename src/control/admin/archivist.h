@@ -45,14 +45,16 @@ class Archivist : public Operation {
   struct Heard {
     ArchivedShard shard;
     Instant at;
-    UnixMs round_from = 0;  // A second that has the shard's round.
+    RestorePoint round_from;  // A second that has the shard's round.
   };
   // What this leader has learnt of the present run.
   struct Progress {
     std::map<ShardId, Heard> shards;
-    UnixMs inherited_until = 0;   // From an earlier leader, by way of the nodes.
-    UnixMs first = UINT64_MAX;    // The earliest second of the run. It precedes the order if clocks were set back.
-    UnixMs until = 0;             // The least of all shards.
+    UnixMs inherited_until = 0;      // From an earlier leader, by way of the nodes.
+    UnixMs first = UINT64_MAX;       // The earliest second of the run. It precedes the order if clocks were set back.
+    UnixMs until = 0;                // The least of all shards.
+    RestorePoint inherited_slowest;  // The same two, but by era first.
+    RestorePoint slowest;
     std::vector<NodeId> cut_off;  // As in ArchiveNews.
     std::optional<std::pair<UnixMs, Instant>> stop_asked;
   };
@@ -87,13 +89,19 @@ class Archivist : public Operation {
   // The error of a backup that has found another history in the place, if any.
   std::string ForeignHistory() const;
   // As in ArchiveView.
-  UnixMs Latest() const;
+  UnixMs Latest() const { return LatestPoint().second; }
+  RestorePoint LatestPoint() const;
+  // How old the latest second is that a reader is offered.
+  uint64_t LagMs() const;
+  void NoteTime(const ArchiveReport& report);
 
   const OperationContext& context_;
   StoredStage<ArchiveRecord> stage_;
   ArchiveRecord record_;
-  ArchiveOrder in_force_;                    // Nodes are told of an order only once etcd has it.
-  UnixMs now_ = 0;                           // By the last node that reported.
+  ArchiveOrder in_force_;  // Nodes are told of an order only once etcd has it.
+  UnixMs now_ = 0;         // By the last node that reported.
+  ClockEra era_ = 0;       // Of that time.
+  UnixMs lags_from_ = 0;   // When, by the clocks of this era, the archive had last kept up in an earlier one.
   std::map<NodeId, ArchiveReport> reports_;  // The last of each backup.
   bool heard_a_node_ = false;                // Of this cluster, and so of any order that it has.
   Progress progress_;

@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "base/era.h"
 #include "base/result.h"
 #include "cluster/source_lease.h"
 #include "store/run_info.h"
@@ -17,9 +18,10 @@ struct Origin {
   std::string snapshot;   // Empty for a second.
   UnixMs time = 0;
   Asked asked = Asked::kByName;  // How the operator chose it.
+  ClockEra era = 0;  // Of `time`, and of the seconds that a follower has applied since. Requires features::kEras.
 
   friend bool operator==(const Origin& a, const Origin& b) {
-    return a.label_id == b.label_id && a.snapshot == b.snapshot && a.time == b.time;
+    return a.label_id == b.label_id && a.snapshot == b.snapshot && a.time == b.time && a.era == b.era;
   }
 };
 

@@ -37,18 +37,24 @@ class SecondMarker {
     const UnixMs second = (std::max<UnixMs>(now, 1) - 1) / kSecondMs * kSecondMs;
     // New writes wait meanwhile, so these came before the silence.
     if (last.epoch == epoch && second == kUnknownSecond && clock_->awaits_witnesses()) return std::nullopt;
-    if (last.epoch == epoch && second <= last.second && !SetBack(last.second, second)) return std::nullopt;
+    const ClockEra era = second == kUnknownSecond ? last.era : clock_->era();
+    if (last.epoch == epoch && last.era == era && second <= last.second && !SetBack(last.second, second))
+      return std::nullopt;
     if (second == kUnknownSecond && occasion == Occasion::kTick) return std::nullopt;
-    last = {epoch, second, last.live_until};
-    return Record::Finish(Record::Draft(RawBytes(second)), shard, RecordKind::kSecond, epoch, index);
+    last = {epoch, era, second, last.live_until};
+    return MakeSecond({era, second}, shard, epoch, index);
   }
 
  private:
+  // So no confirmed step sets whole seconds back without beginning an era.
+  static_assert(ClusterClock::kLeastEraStep / 1ms + kSecondMs <= kLeastSetBackMs);
+
   // A batch waits that long only in a silence, after which no second begins until there are witnesses.
   static constexpr UnixMs kNoteLastsMs = 2 * kSecondMs;
 
   struct Mark {
     Epoch epoch;
+    ClockEra era = 0;
     UnixMs second = 0;
     UnixMs live_until = 0;  // The least of NoteLive.
   };

@@ -60,8 +60,8 @@ struct alignas(kCacheLineBytes) Track {
     store.Add(record);
     if (record.index() == stored + 1) ++stored;
   }
-  void NoteSecond(const Record& record) {
-    const UnixMs begun = SecondOf(record).value_or(kUnknownSecond);
+  void NoteSecond(const Record& record) { NoteSecond(SecondOf(record).value_or(kUnknownSecond)); }
+  void NoteSecond(UnixMs begun) {
     if (begun > second || (begun != kUnknownSecond && SetBack(second, begun))) second = begun;
   }
 

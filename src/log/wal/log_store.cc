@@ -72,9 +72,10 @@ LogStore::LogStore(Runtime& runtime, const Settings& settings, Callback<ShardId,
 
 LogStore::~LogStore() = default;
 
-Result<bool> LogStore::Recover(bool used) {
-  auto damaged = wal_.Recover(used, [this](const FoundRecord& found) {
+Result<bool> LogStore::Recover(bool used, const std::function<void(const FoundRecord&)>& on_second) {
+  auto damaged = wal_.Recover(used, [this, &on_second](const FoundRecord& found) {
     const Location location = found.location;
+    if (found.second != 0 && on_second) on_second(found);
     if (!found.whole) {
       Index(Of(found.shard), found.epoch, found.index, location);
       return true;

@@ -65,8 +65,8 @@ class LogStore {
   void OnSynced(Callback<std::span<const Place>> listener) { on_synced_ = std::move(listener); }
 
   // Blocks. Returns whether the disk has lost records, in which case the node must not vouch for its past.
-  // `used` is as for Wal::Recover.
-  Result<bool> Recover(bool used = false);
+  // `used` is as for Wal::Recover. `on_second` hears of each record that begins a second, in no particular order.
+  Result<bool> Recover(bool used = false, const std::function<void(const FoundRecord&)>& on_second = nullptr);
 
   // Does nothing if the record is here already, or trimmed.
   void Add(const Record& record);

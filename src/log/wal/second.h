@@ -5,6 +5,7 @@
 
 #include <optional>
 
+#include "base/era.h"
 #include "base/raw.h"
 #include "log/wal/record.h"
 
@@ -14,13 +15,27 @@ namespace tercet {
 inline constexpr UnixMs kUnknownSecond = 0;
 
 // Two owners' clocks differ by less, so a time that falls by this much has been set back.
-inline bool SetBack(UnixMs from, UnixMs to) { return to + 5000 <= from; }
+inline constexpr UnixMs kLeastSetBackMs = 5000;
+inline bool SetBack(UnixMs from, UnixMs to) { return to + kLeastSetBackMs <= from; }
+
+// Era zero is left out, as it was before there were eras.
+inline Record MakeSecond(RestorePoint point, ShardId shard, Epoch epoch, LogIndex index) {
+  std::string body(RawBytes(point.second));
+  if (point.era != 0) body += RawBytes(point.era);
+  return Record::Finish(Record::Draft(body), shard, RecordKind::kSecond, epoch, index);
+}
 
 // The time of a kSecond record.
 inline std::optional<UnixMs> SecondOf(const Record& record) {
   if (record.kind() != RecordKind::kSecond) return std::nullopt;
   const Bytes body = record.body();
   return body.size() < sizeof(UnixMs) ? kUnknownSecond : LoadRaw<UnixMs>(body.data());
+}
+
+// Requires: it is a kSecond record.
+inline ClockEra EraOf(const Record& record) {
+  const Bytes body = record.body();
+  return body.size() < sizeof(UnixMs) + sizeof(ClockEra) ? 0 : LoadRaw<ClockEra>(body.data() + sizeof(UnixMs));
 }
 
 }  // namespace tercet

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <mutex>
 
+#include "log/wal/second.h"
 #include "runtime/bad_parts.h"
 #include "runtime/reserve.h"
 
@@ -43,7 +44,8 @@ RecordSink CollectorFor(LoadedSegment& loaded) {
   return [&loaded](Location location, const Record& record) {
     const bool plain = record.kind() == RecordKind::kWrites || record.kind() == RecordKind::kSecond;
     loaded.records.push_back({location, record.shard(), record.epoch(), record.index(),
-                              plain ? nullptr : std::make_unique<Record>(record.Detached())});
+                              plain ? nullptr : std::make_unique<Record>(record.Detached()),
+                              SecondOf(record).value_or(kUnknownSecond)});
     return true;
   };
 }

@@ -18,6 +18,7 @@ struct FoundRecord {
   Epoch epoch;
   LogIndex index = 0;
   std::unique_ptr<Record> whole;  // Null for writes and seconds, whose content a start does not need.
+  UnixMs second = 0;              // Unless zero, the record begins it.
 };
 
 struct LoadedSegment {

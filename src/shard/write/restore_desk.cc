@@ -480,7 +480,8 @@ void RestoreDesk::Confirm(Done done) {
                             source_term_,
                             asked_.switched_off,
                             source_lease_ms_,
-                            features::kSourceLease.In(context_.node.control.version())};
+                            features::kSourceLease.In(context_.node.control.version()),
+                            features::kEras.In(context_.node.control.version())};
   leader().Confirm([state = std::move(state), done = std::move(done)]() mutable { done(std::move(state)); });
 }
 

@@ -82,9 +82,15 @@ Result<ArchiveOperator::Rows> ArchiveOperator::RowsOf(const archive::Place& plac
   return archive::ReadAt(place, *moment, {keys}, scratch_, sink, kBufferBytes).map([&rows] { return std::move(rows); });
 }
 
+Result<archive::Moment> ArchiveOperator::Find(const archive::Wish& wish) {
+  return archive::Place::Open(store_, name_).and_then([&](const auto& place) {
+    return archive::Moment::Find(*place, wish);
+  });
+}
+
 Result<ArchiveOperator::Rows> ArchiveOperator::Export(std::optional<UnixMs> time, const KeyRange& keys) {
   return archive::Place::Open(store_, name_).and_then([&](const auto& place) {
-    return RowsOf(*place, archive::Moment::At(*place, time), keys);
+    return RowsOf(*place, archive::Moment::Find(*place, {.by_time = true, .time = time, .follows = true}), keys);
   });
 }
 

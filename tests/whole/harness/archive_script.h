@@ -40,6 +40,8 @@ class ArchiveOperator {
   std::vector<TimeSpan> Times();
   // Runs the world until a second that has yet to begin can be read, and returns that.
   Result<UnixMs> AwaitPresent(Duration limit = 60s);
+  Result<archive::Moment> Find(const archive::Wish& wish);
+  // With no time it takes the last second of all shards, however far some go on.
   Result<Rows> Export(std::optional<UnixMs> time, const KeyRange& keys = {});
   Result<Rows> ExportSnapshot(const std::string& id);
   // A line for each problem.

@@ -13,8 +13,8 @@ class LaggingSource : public testing::TestWithParam<uint32_t>, protected TwoSite
  protected:
   static constexpr ShardId kShards = 8;
 
-  explicit LaggingSource(uint32_t shards = GetParam())
-      : TwoSites(1, {.shards = kShards, .writes = 4, .backups = 3}, {.shards = shards}) {}
+  explicit LaggingSource(uint32_t shards = GetParam(), std::optional<Version> newest = std::nullopt)
+      : TwoSites(1, {.shards = kShards, .writes = 4, .backups = 3}, {.shards = shards}, newest) {}
 
   void SetUp() override {
     ASSERT_TRUE(Succeeded(archive.Start()));

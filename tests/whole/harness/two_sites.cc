@@ -71,8 +71,12 @@ Result<> Tool::AwaitOutput(const std::string& text) {
   return Fail(Code::kTimeout, output_ + (ended() && !*outcome_ ? outcome_->error().message : ""));
 }
 
-TwoSites::TwoSites(uint64_t seed, const Shape& first, const Shape& second)
+TwoSites::TwoSites(uint64_t seed, const Shape& first, const Shape& second, std::optional<Version> newest)
     : source(seed, first), target(~seed, second) {
+  for (Cluster* site : newest ? std::vector{&source, &target} : std::vector<Cluster*>()) {
+    site->edit_flags = [newest](NodeOptions& options) { options.build.versions.newest = *newest; };
+    for (const std::string& name : site->Nodes()) TERCET_CHECK(site->Start(name).has_value());
+  }
   TERCET_CHECK(source.AwaitHealthy() && target.AwaitHealthy());
   KeepPace();
 }

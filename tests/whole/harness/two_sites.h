@@ -48,7 +48,8 @@ class TwoSites {
  public:
   using Contents = std::map<std::string, std::string>;
 
-  TwoSites(uint64_t seed, const Shape& first, const Shape& second);
+  // With `newest`, the nodes of both speak no later version until their Cluster::edit_flags is changed.
+  TwoSites(uint64_t seed, const Shape& first, const Shape& second, std::optional<Version> newest = std::nullopt);
 
   // Brings the second site's copy of the place up to date, and takes its fences back to the first.
   void CopyPlace();

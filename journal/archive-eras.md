@@ -1,0 +1,53 @@
+# Eras of the archive's seconds
+
+## The problem
+
+An archive names its states by the time of day. Once the clocks are set back, one name means two instants, and release 0.5.0 inferred from the seconds alone which chains were from before the step.
+That fails for a shard that was down, since its log shows no fall. It gave a second that mixed two times ([SA4](bugs/SA4-a-second-mixed-two-times.md)), an archive that offered no new second ([ZA2](bugs/ZA2-a-shard-missed-a-leap-of-the-clocks.md)), and a take-over that never ended ([SA3](bugs/SA3-a-shard-that-was-down-hid-a-step-of-the-clocks.md)).
+A better guess for the first had caused [ZA1](bugs/ZA1-a-new-chain-passed-for-old.md). The place lacked the fact.
+
+## The decision
+
+Each second carries an era, which counts the confirmed steps back. A chain has one era, and a state takes all its shards from one.
+
+| Question | Chosen | Other options |
+|---|---|---|
+| What counts | Confirmed steps back of 4 s or more, since version 5. Era zero is written as before | The prototype counted every confirmation. The upgrade of a cluster that had ever confirmed its time, and each step ahead, would then reload every standby. A step of under 4 s can't lower whole seconds by 5, which is what ends a chain anyway |
+| How nodes agree | A node takes the highest era of any that has had all its confirmations | Deriving it from each node's own steps. A node that missed two confirmations knows only the last step, and two nodes can measure one step on either side of 4 s. Shards would then stay in different eras for good |
+| Which era gets a name | Only runs of seconds that all shards have compete, in `SeparateEras` | The prototype joined the seconds of any shard, so the first new base hid the old era, and an archive with a shard down had no second at all |
+| The order of eras | That of the log | Their numbers. An era can fall, if every node goes back to an old disk, and the newest seconds would then be hidden for good. Status does go by the numbers, and is wrong only until each shard has reported |
+| Where a standby keeps it | In `Origin` | Trying each era until the sum of the chains' ids fits needs no new field. But a restore that is resumed after a later era has taken its second would then fill the remaining shards from the wrong one |
+| The lag in status | While the latest second is of an earlier era, the time since the step plus the lag at the step | The difference of the two times is zero for as long as the step was. A new leader knows only how long it has led, so it understates the lag |
+
+The inference stays within an era, for old places and for a time that falls with no confirmation. A purely logical counter in place of seconds would need it too, to translate a time.
+
+It costs 4 bytes in one record a second for each shard, and only after a step back. A shard that was down during the step now needs a new base, and its standby a reload, even if its own seconds never fell.
+
+## A reader that is given no exact state
+
+A plain `restore` took the latest snapshot, however many seconds followed it ([OU7](bugs/OU7-a-plain-restore-took-an-old-snapshot.md)). The same mistake was in `--at latest`, which took the last second of all shards however far the others went on.
+
+| Option | Verdict |
+|---|---|
+| Take the latest second in place of the snapshot | A billing script that relies on one exact instant would silently get a second, which is not one |
+| Warn, and go on | A restore can't be done again in the same cluster, and scripts don't read warnings |
+| Refuse only if a later write exists | It needs the whole log after the snapshot, and the same script would work on one day and not on the next |
+| Refuse, and name the choices | Chosen. A run that was only for the snapshot does not count as going on |
+
+`--at latest` bears with 10 s between shards, so that a failover does not refuse it. An archive that is old as a whole can't be told from one whose cluster was lost then, so it only gets a notice.
+
+## How the tests were seen to fail
+
+Each part was switched off by itself, in one build.
+
+| Without | What fails |
+|---|---|
+| Any era | The three `ArchiveEras.*` at 8 shards, `.LetATakeOverEnd*`, and 8 of the first 10 seeds of `ArchiveSeeds.NoSecondMixesTwoTimes*`: two with a wrong second, five with none, and one with no new one |
+| The limits on what counts, as in the prototype | `.DoNotBeginWithASmallStepOrOneAhead`, and `ArchiveBeforeEras.IsFollowedThrough*` |
+| The lag of an earlier era | `.LeaveStatusWithTheLatestSecond*` |
+| The order of the log | `.OutlastAPowerCutAndAreFollowedEvenIfEveryNodeLosesItsOwn` |
+| The era of a restore that is resumed | `Restore.ThatWasInterruptedKeepsToItsEra*` |
+| The refusals | Four `ArchiveChoice.*`, and `Restore.ThatNamesNoState*` |
+| The seconds that a start notes ([JO5](bugs/JO5-a-renewed-key-expired-in-the-archive.md)) | `LateRenewalAmongSeven.*` |
+
+On real processes, a source and a smaller standby of 0.5.0 went through a confirmed step back, and were then rolled and upgraded. The archive kept its one run of seconds, and the standby was not loaded again. It followed a later step, and the program of 0.5.0 could still export that archive.

@@ -1,0 +1,16 @@
+#pragma once
+
+// An operator who names no state means the newest. If the archive has later writes than the state that would be taken,
+// the reader refuses and names the choices, since a restore can't be done again in the same cluster.
+
+#include "archive/catalog.h"
+
+namespace tercet::archive {
+
+// Fails if the archive goes on past its latest snapshot, or may.
+Result<> CheckEndsWith(const Catalog& catalog, const std::string& id, const Snapshot& snapshot);
+
+// Fails if some shard goes on well past `latest`, the last second that all have.
+Result<> CheckEndsWith(const Catalog& catalog, RestorePoint latest);
+
+}  // namespace tercet::archive
