@@ -419,7 +419,7 @@ INSTANTIATE_TEST_SUITE_P(Shards, InterruptedTakeOver, testing::Values(1));
 TEST_P(InterruptedTakeOver, IsFinishedByAnotherFollowerWithWhatHasBeenArchivedSince) {
   ASSERT_NO_FATAL_FAILURE(StopSomeShards());
   ASSERT_NO_FATAL_FAILURE(Interrupt());
-  written = Write("new");
+  for (const std::string& key : written) ASSERT_EQ(Client(source).Insist(Set(key, "new")).error, "");
   world.RunFor(5s);
   Follow(follower);
   ExpectATakeOverWithAllThatWasWritten();
