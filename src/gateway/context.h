@@ -75,7 +75,11 @@ struct Context {
   uint64_t settled_version = 0;
   uint64_t news = 0;  // How often a link or the chart has changed.
   size_t under_way = 0;
-  std::map<NodeId, size_t> dials;  // Those that have just begun. An entry is never removed.
+  struct Dials {
+    size_t under_way = 0;
+    Instant opened_at;  // The last direct link was.
+  };
+  std::map<NodeId, Dials> dials;  // An entry is never removed.
   bool streaming = false;
   std::vector<Buffer> spare_chunks;  // For RequestTexts.
   resp::Words words;                 // Reused by every command.

@@ -11,10 +11,11 @@ constexpr Duration kFirstPause = 10ms;
 constexpr Duration kLongestDialPause = 250ms;
 constexpr Duration kLongestPromise = 100ms;
 constexpr Duration kProbeEvery = 5s;
-// A thread has a link for each login. If all were dialled at once, none might open in time. A dial that hangs soon
-// stops counting, so that the others still find their detours.
-constexpr size_t kMostDialsOfANode = 8;
-constexpr Duration kDialCountsFor = 250ms;
+// A thread has a link for each login. If all were dialled at once, none might open in time. While none opens, a dial
+// soon stops counting, so that the others still find their detours.
+constexpr size_t kMostDialsOfANode = 4;
+constexpr Duration kDialCountsFor = 200ms;
+constexpr Duration kDialsHangAfter = 1s;
 
 // A node that is merely slow must be reached in the end.
 Duration PatienceAfter(uint32_t failures) { return 1s * std::min<uint32_t>(1 + failures / 2, 4); }
@@ -40,7 +41,7 @@ std::string NodeRoute::Error() const {
 void NodeRoute::Dial() {
   const resp::Chart::Node* node = context_.routing_table.Find(node_);
   if (in_use_ || context_.now < dial_after_ || node == nullptr) return;
-  size_t& dials = context_.dials[node_];
+  size_t& dials = context_.dials[node_].under_way;
   if (dials >= kMostDialsOfANode) return;
   dialling_.Set(dials, 1);
   Link::Plan plan{node->address, account_.NextGreeting(), node_, PatienceAfter(failures_)};
@@ -60,6 +61,7 @@ void NodeRoute::OnLinkChanged() {
   probe_after_ = {};
   if (link_->state() == Link::State::kOpen) {
     context_.runtime.Count(link_->relayed() ? "gateway.relayed_link_opened" : "gateway.link_opened");
+    if (!link_->relayed()) context_.dials[node_].opened_at = context_.now;
     failures_ = 0;
     error_.clear();
     return;
@@ -87,7 +89,10 @@ void NodeRoute::OnProbeChanged() {
 }
 
 void NodeRoute::Tick() {
-  if (context_.now - dialled_ >= kDialCountsFor) dialling_.Clear();
+  if (dialling_.bytes() > 0 && context_.now - dialled_ >= kDialCountsFor &&
+      context_.now - context_.dials[node_].opened_at >= kDialsHangAfter) {
+    dialling_.Clear();
+  }
   if (link_) link_->Tick();
   if (probe_) probe_->Tick();
   if (probe_ && probe_->state() != Link::State::kGreeting) probe_.reset();
