@@ -304,9 +304,10 @@ class RelievedNode : public Ward {
  protected:
   void SetUp() override {
     Ward::SetUp();
-    Workload workload(cluster);
     world.SlowHost(cluster.host("write-1"), {40ms});
-    world.RunFor(10s);
+    for (const Instant end = world.Now() + 10s; world.Now() < end; world.RunFor(50ms)) {
+      for (ShardId shard = 0; shard < 8; ++shard) Put(cluster.TagIn(shard), "v");
+    }
     world.HealAll();
     world.RunFor(2s);  // Until then its reports still tell of the delay.
     ASSERT_EQ(Duties("write-1"), 0);
