@@ -16,3 +16,5 @@ Only a look between the read and the close tells the runs apart, and no server c
 A refusal costs time, and a guess a right answer, so the fence stays. `QUIT` avoids it, and on the gateway's machine so does a pause before the close.
 
 **Tests.** `test_a_nameless_client_that_reads_its_reply_and_resets_is_not_fenced` is expected to fail. `GatewayLosesAConnection.AResetFences*` holds the other side.
+
+**Since 0.6.0.** A reset from the gateway's own machine within 100 ms of the call's start raises no fence, and by then the gateway has seen whether the reply was read. From another address it still fences the keys of the last call, by the proof above. See [the fence by key](../fence-by-key.md).

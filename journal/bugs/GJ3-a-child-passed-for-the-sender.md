@@ -13,3 +13,5 @@
 **What is left.** A child that still holds the socket keeps it open, so no hang-up reaches the gateway. That is as with a proxy in [A1](A1-repeats-that-the-gateway-did-not-recognise.md).
 
 **Test.** `test_a_child_that_inherits_a_socket_does_not_pass_for_its_sender`, which fails with the program of a999a71e.
+
+**Since 0.6.0.** The search for a socket's process is gone, and its test with it. See [the fence by key](../fence-by-key.md).

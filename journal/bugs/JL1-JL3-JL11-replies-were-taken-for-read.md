@@ -21,3 +21,5 @@ At first a stop of the gateway then fenced every idle writer on another machine,
 **Cost.** Jedis before 5 gives no name, so closing it without `quit` just after a write fences those slots. So does a reset, for the last slots of an idle connection from another machine.
 
 **Tests.** `GatewayLosesAConnection.AResetFences*`, `test_a_pipeline_that_ends_in_quit_is_fenced_only_if_its_replies_are_left_unread`.
+
+**Since 0.6.0.** JL11 is given up: a connection that has sent `QUIT` raises no fence, since no library repeats such a call. JL1 holds for other addresses, and on the gateway's machine after 100 ms. See [the fence by key](../fence-by-key.md).

@@ -28,3 +28,5 @@ If the first had lived longer, the other's write only waited.
 To remember the sockets of processes that have not run would help only with idle ones.
 
 **Test.** `test_a_program_is_told_from_another_though_their_account*` is the expected failure of what is left, and passes without the idle programs. No test holds the gain in time; `test_a_child_that_inherits_a_socket*` covers the search.
+
+**Since 0.6.0.** The search is gone, and this bug with it. A fence covers only keys, so the sender may be the whole account in its cgroup. See [the fence by key](../fence-by-key.md).

@@ -1,6 +1,6 @@
 # SL2. The rest of a `MULTI` ran alone on a connection that opened late
 
-**Found by** a model acting as tester. **Fixed in part.**
+**Found by** a model acting as tester. **Fixed,** save for the cases of RL2.
 
 **How it showed.** Ruby's redis 4.8, with `multi` and no block, queued a `SET`. The gateway was restarted, and the program's next `SET` came 13 s later on a new connection. Only that one was stored.
 
@@ -10,7 +10,9 @@
 
 **Cost.** For each `MULTI` that was cut off, one innocent call of its sender that writes to its slot may be refused within ten minutes. If it had named no key, that is any slot. A client's own reset counts as a cut, since a firewall's looks the same; a tester noted that as TM3.
 
-**What is left.** It still runs in the cases of RL2, which no server can tell from innocent ones, and after a crash.
-For a crash, the shared file would have to count each slot's open `MULTI`s, among them every pipelined transaction that arrives in pieces. That was not tried.
+**After a crash** (0.6.0). The shared files count each slot's open `MULTI`s, as they count watches, and the next gateway fences those slots for every sender, with one late refusal for each.
+A pipelined transaction is counted only if it arrives in pieces. It costs two atomic changes for each step in which the slot changes.
 
-**Tests.** `GatewayLosesAConnection.TheRestOfAMultiThatWasCutOff*` had both writes run without the fix. `test_the_rest_of_a_multi_does_not_run_alone*` is the expected failure for a crash.
+**What is left.** It still runs in the cases of RL2, which no server can tell from innocent ones: another connection may use the refusal up, and a power cut or a new folder loses the counts.
+
+**Tests.** `GatewayLosesAConnection.TheRestOfAMultiThatWasCutOff*` had both writes run without the fix. `test_the_rest_of_a_multi_does_not_run_alone*` fails with 0.5.0.

@@ -35,8 +35,14 @@ const Bytes* BarredSlots::Find(Slot slot, Instant now) {
   return bar != nullptr && answered_ <= bar->replies ? &bar->error : nullptr;
 }
 
-// Only its own slot is renewed, so that a client of many slots need never pause in all of them at once.
 const Bytes* BarredSlots::Refuse(Slot slot, uint64_t replies, Instant now) {
+  const Bytes* error = Renew(slot, replies, now);
+  heard_ = std::max(heard_, heard_after_write_);
+  return error;
+}
+
+// Only its own slot is renewed, so that a client of many slots need never pause in all of them at once.
+const Bytes* BarredSlots::Renew(Slot slot, uint64_t replies, Instant now) {
   Bar* cause = Holding(slot, now);
   if (cause == nullptr) cause = Holding(kEverySlot, now);
   if (cause == nullptr) return nullptr;

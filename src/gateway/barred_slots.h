@@ -29,6 +29,7 @@ class BarredSlots {
 
   // While there are some, the connection's input must be read even if it can't be run.
   bool empty() const { return bars_.empty(); }
+  std::string_view latest_error() const { return latest_error_.view(); }
 
   // The refusal is among the first `replies`.
   void Raise(Slot slot, std::string_view error, uint64_t replies, Duration linger = kLinger);
@@ -45,6 +46,8 @@ class BarredSlots {
   void OnRead(uint64_t replies) { read_ = std::max(read_, replies + 1); }
   // That many have left, and all that the client has sent has been dispatched.
   void OnQuiet(uint64_t replies);
+  // The same, but for the start of one command. That may still be an earlier write, so it is refused.
+  void OnQuietInACommand() { heard_after_write_ = read_; }
   // Call it before the input is dispatched.
   void OnInput();
   // The door refuses, so there is no hurry to end a bar.
@@ -76,6 +79,7 @@ class BarredSlots {
   static bool Lingers(const Bar& bar, Instant now) { return bar.lingerers > 0 || now < bar.until; }
   bool Holds(const Bar& bar, Instant now) const { return heard_ <= bar.replies || Lingers(bar, now); }
   Bar* Holding(Slot slot, Instant now);
+  const Bytes* Renew(Slot slot, uint64_t replies, Instant now);
 
   std::map<Slot, Bar> bars_;
   Ring<Refusal> unanswered_;
@@ -85,6 +89,7 @@ class BarredSlots {
   uint64_t read_ = 0;
   uint64_t quiet_ = 0;
   uint64_t heard_ = 0;
+  uint64_t heard_after_write_ = 0;
   uint64_t answered_ = 0;  // The client has read so many, and may have done that before its latest input.
   Instant overloaded_at_;
 };

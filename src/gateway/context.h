@@ -65,6 +65,7 @@ struct Context {
   Instant ticked_at = now;
   Instant woke_at;  // From a time in which the thread did not run.
   Duration stood_for{};
+  Duration tick_gap{};    // Before the last tick.
   Instant thawed_at;      // From one so long that it must not count toward any deadline.
   Instant off_beat_at;    // When a reply last had link::kOffBeat.
   uint64_t commands = 0;  // Those that `shared` does not count yet.
@@ -105,6 +106,8 @@ struct Context {
   Instant ThawedAt() const { return MissedTicks() && now - ticked_at > options.deadline / 2 ? now : thawed_at; }
   // For how long the thread has just stood still.
   Duration StoodStill() const { return MissedTicks() ? now - ticked_at : now - woke_at < 1s ? stood_for : Duration(); }
+  // About how long new input may have waited for the thread, which should `tick` so often.
+  Duration Lag(Duration tick) const { return std::max({tick_gap - tick, now - ticked_at - tick, StoodStill()}); }
   bool RequestFits(size_t bytes) const { return bytes <= resp::kSmallBytes || request_bytes + bytes <= most_bytes; }
   bool ReplyFits(size_t bytes) const { return bytes <= resp::kSmallBytes || reply_bytes + bytes <= most_bytes; }
   // Input can be charged only once it is read. So one read takes a small part of what is free, and the rest waits in

@@ -1,6 +1,7 @@
 #include "gateway/dispatcher.h"
 
-#include "base/hash.h"
+#include <algorithm>
+
 #include "base/slot.h"
 #include "resp/commands/transaction.h"
 #include "resp/commands/versioned.h"
@@ -21,10 +22,16 @@ constexpr std::string_view kOpenCluster =
     "DENIED the cluster has no password, so this gateway serves only its own machine; give the nodes a --users-file";
 constexpr std::string_view kOpenUser =
     "DENIED this user has no password, so only the gateway's own machine may use it; give it one in the users file";
+constexpr std::string_view kBehindFence = "-UNCERTAIN it is behind a fenced write, so it was not sent";
 // Probes hold up all of a connection's commands, so after they have failed it stays with this process for a while.
 constexpr Duration kStayInDoubt = 60s;
 // A node takes no longer greeting from a stranger.
 constexpr size_t kLongestLogin = resp::kSmallBytes / 4;
+
+void HashKeys(const Command& command, Args args, std::vector<KeyHash>& hashes) {
+  const size_t end = command.KeysEnd(args.size());
+  for (size_t i = 1; i < end; i += command.key_step()) hashes.push_back(HashOfKey(args[i]));
+}
 
 }  // namespace
 
@@ -83,7 +90,7 @@ void Dispatcher::Import(const ConnectionState& state) {
 }
 
 ConnectionState Dispatcher::Export() {
-  trail_.ForgetWhatPrecededARest({.answered = true, .consumed = true});
+  trail_.ForgetIfRested({.answered = true, .consumed = true});
   std::vector<ConnectionState::Watched> watches;
   for (const auto& [key, id] : watched().keys()) watches.push_back({key, id});
   return {.id = client_.id,
@@ -105,11 +112,9 @@ ConnectionState Dispatcher::Export() {
 }
 
 Unfinished Dispatcher::Begun() const {
-  Unfinished begun;
-  if (in_transaction() && !is_stranger()) begun.multi_slot = queued_slot_;
-  if (watched().empty()) return begun;
-  begun.watched_slot = watched().slot();
-  for (const auto& [key, id] : watched().keys()) begun.watched_keys = Hash(key, begun.watched_keys) | 1;
+  Unfinished begun{.watched_slot = watched_slot(), .multi_slot = multi_slot()};
+  for (const auto& [key, id] : watched().keys()) begun.watched.push_back(HashOfKey(key));
+  std::ranges::sort(begun.watched);
   return begun;
 }
 
@@ -160,40 +165,35 @@ bool Dispatcher::Dispatch(Args args, std::string_view text, const Bytes& input) 
 
 inline void Dispatcher::Judge(const Command& command, Args args) {
   if (!in_transaction() && command.group == Group::kWrite) {
-    guarded_ = !resp::IsHarmlessToRepeat(command, args);
-    if (!gate_.open()) verdict_ = gate_.Judge({SlotOf(args[1]), guarded_});
+    if (write_.transaction || write_.changed.size() > kMostKeys) write_ = {};
+    write_.changed.clear();
+    if (!resp::IsHarmlessToRepeat(command, args)) HashKeys(command, args, write_.changed);
+    if (gate_.open()) return;
+    write_.slot = SlotOf(args[1]);
+    verdict_ = gate_.Judge(write_);
   } else if (command.verb == resp::Verb::kExec && in_transaction()) {
-    const Unfinished begun = Begun();
-    guarded_ = queued_write_;
-    verdict_ = gate_.Judge({begun.watched_slot.value_or(queued_slot_), guarded_, true, begun.watched_keys,
-                            !queued_write_ && watched().empty()});
+    write_ = {watched_slot().value_or(queued_slot_), true, queued_writes_, queued_reads_, Begun().watched};
+    // A check-and-set that is run again may write other keys, but it watches the same.
+    if (write_.guarded()) write_.changed.insert(write_.changed.end(), write_.watched.begin(), write_.watched.end());
+    if (write_.slot != link::kNoSlot) verdict_ = gate_.Judge(write_);
   }
 }
 
-void Dispatcher::TurnAway(Slot slot, Sort sort) {
-  if (slot == link::kNoSlot) {
-    // It may be only a heartbeat, and so tells the program nothing about its transactions with keys.
-    gate_.OnKeylessWarning();
-    return SendError(Gate::ErrorOf(verdict_));
-  }
-  const bool crash = verdict_ == Gate::Verdict::kAfterCrash;
-  const bool continues = verdict_ == Gate::Verdict::kMayContinue;
-  if (continues) gate_.OnWarning();
-  if (sort == Sort::kTransaction && (continues || crash)) {
-    trail_.Warn(false);
-  } else if (continues) {
-    trail_.WarnWrite();
-  }
+void Dispatcher::TurnAway(Slot slot, bool writes) {
+  gate_.OnTurnedAway(write_, verdict_);
   if (verdict_ == Gate::Verdict::kAbort) {
-    trail_.Warn(true);
-    trail_.OnWrite(false);
     resp::Reply reply(client_.protocol);
     reply.NullArray();
     return Send(std::move(reply));
   }
-  context_.runtime.Count(crash ? "gateway.write_refused_after_crash" : "gateway.repeat_refused");
-  if (verdict_ != Gate::Verdict::kDeserted) trail_.OnFenced(slot, guarded_);
+  fenced_at_ = context_.now;
+  // A fence refuses again and again, so a bar that lingered would shut the slot's other keys out as long.
+  if (writes) bars_.Raise(slot, kBehindFence, orders_.taken() + 1, {});
   SendError(Gate::ErrorOf(verdict_));
+}
+
+bool Dispatcher::HasOutlastedFence() const {
+  return context_.now - fenced_at_ >= Fences::kLength && bars_.latest_error().starts_with(kBehindFence);
 }
 
 void Dispatcher::BarEverySlot(std::string_view error) {
@@ -217,8 +217,8 @@ uint8_t Dispatcher::Flags(bool writes, Protocol protocol) const {
 
 void Dispatcher::Submit(Bytes text, Slot slot, Sort sort, bool writes) {
   ++(writes ? context_.writes : context_.reads);
-  if (verdict_ != Gate::Verdict::kRun) return TurnAway(slot, sort);
-  if (writes) trail_.OnWrite(guarded_);
+  if (verdict_ != Gate::Verdict::kRun) return TurnAway(slot, writes);
+  if (writes) trail_.Learn(Trail::Knowledge::kHasWritten);
   if (const Bytes* error = writes && !bars_.empty() ? bars_.Refuse(slot, orders_.taken() + 1, context_.now) : nullptr) {
     context_.runtime.Count("gateway.write_barred");
     return orders_.AddReply(*error);
@@ -230,8 +230,10 @@ void Dispatcher::Submit(Bytes text, Slot slot, Sort sort, bool writes) {
   }
   // Its read must wait for an owner's word, which this user may not ask for itself.
   if (!writes && client_.backups_only() && router_.doubts().contains(slot)) Probe(slot, [](const Bytes&) {});
+  if (writes) {
+    for (const KeyHash key : write_.changed) orders_.written().OnTaken(orders_.taken(), slot, key);
+  }
   orders_.Add(std::move(text), slot, sort, Flags(writes, client_.protocol));
-  if (writes && guarded_) orders_.Guard();
 }
 
 void Dispatcher::RunOnKeys(const Command& command, Args /*args*/, Slot slot) {
@@ -277,7 +279,7 @@ std::optional<std::string> Dispatcher::Enqueue(const Command& command, Args args
     return error;
   }
   if (resp::IsOnKeys(command) && queued_slot_ == link::kNoSlot) queued_slot_ = SlotOf(args[1]);
-  queued_write_ |= command.group == Group::kWrite;
+  if (resp::IsOnKeys(command)) HashKeys(command, args, command.group == Group::kWrite ? queued_writes_ : queued_reads_);
   weight_at_node_ += step.step_bytes();
   if (transaction_.empty()) transaction_ = kMulti;
   const std::string made = command.guard != nullptr ? link::CommandText(args) : "";
@@ -295,14 +297,12 @@ std::optional<std::string> Dispatcher::Enqueue(const Command& command, Args args
 }
 
 void Dispatcher::RunTransaction(std::optional<Slot> slot, bool writes) {
-  if (transaction_.empty() && verdict_ != Gate::Verdict::kRun) return TurnAway(link::kNoSlot, Sort::kTransaction);
   if (transaction_.empty()) return orders_.AddReply(Bytes(nullptr, "*0\r\n"));
   Bytes text(std::move(transaction_.append(kExec)));
   ClearTransaction();
-  if (!watched().empty() && guarded_) {
+  if (!watched().empty() && verdict_ <= Gate::Verdict::kAbort) {
     // Though it may never run, a repeat of it would lack the watch.
-    orders_.written().Add(watched().slot());
-    if (verdict_ <= Gate::Verdict::kAbort) trail_.OnWrite(true);
+    for (const KeyHash key : write_.changed) orders_.written().Add(write_.slot, key);
   }
   Submit(std::move(text), slot.value_or(link::kNoSlot), Sort::kTransaction, writes);
 }
@@ -327,7 +327,8 @@ void Dispatcher::ClearTransaction() {
   std::string().swap(transaction_);
   weight_at_node_ = 0;
   queued_slot_ = link::kNoSlot;
-  queued_write_ = false;
+  queued_writes_ = std::vector<KeyHash>();
+  queued_reads_ = std::vector<KeyHash>();
   queued_.Clear();
 }
 
@@ -443,11 +444,6 @@ Dispatcher::Doubts Dispatcher::SettleDoubts(bool& probed) {
   probed = true;
   ProbeDoubts([](const Bytes&) {});
   return Doubts::kProbing;
-}
-
-void Dispatcher::NoteWhatACrashWouldTake() {
-  if (in_transaction() && !is_stranger()) context_.shared.fences->OnOpenMulti();
-  open_watch_.Set(watched().empty() ? std::nullopt : std::optional(watched().slot()));
 }
 
 void Dispatcher::Advance(Stream* output, bool news) {

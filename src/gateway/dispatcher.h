@@ -8,7 +8,7 @@
 #include "gateway/caller.h"
 #include "gateway/connection_state.h"
 #include "gateway/gate.h"
-#include "gateway/open_watch.h"
+#include "gateway/open_transaction.h"
 #include "gateway/orders.h"
 #include "resp/commands/intake.h"
 
@@ -53,6 +53,9 @@ class Dispatcher final : public resp::Intake, Caller {
   void BarEverySlot(std::string_view error);
   BarredSlots& bars() { return bars_; }
   const BarredSlots& bars() const { return bars_; }
+  // A client that is always in the middle of a command may still be in the pipeline that was refused. But every fence
+  // must end, so its bar does not wait for that for longer than a fence lasts.
+  bool HasOutlastedFence() const;
   Trail& trail() { return trail_; }
   const Trail& trail() const { return trail_; }
   Gate& gate() { return gate_; }
@@ -98,11 +101,17 @@ class Dispatcher final : public resp::Intake, Caller {
   void Ask(Question question, Callback<Bytes> done) override;
 
   void Import(const ConnectionState& state);
+  std::optional<Slot> watched_slot() const {
+    return watched().empty() ? std::nullopt : std::optional(watched().slot());
+  }
+  std::optional<Slot> multi_slot() const {
+    return in_transaction() && !is_stranger() ? std::optional(queued_slot_) : std::nullopt;
+  }
   Unfinished Begun() const;
-  void NoteWhatACrashWouldTake();
-  // Sets `guarded_` and `verdict_`, if the command would submit a write or a transaction.
+  void NoteWhatACrashWouldTake() { open_transaction_.Set(watched_slot(), multi_slot()); }
+  // Sets `write_` and `verdict_`, if the command would submit a write or a transaction.
   void Judge(const resp::Command& command, resp::Args args);
-  void TurnAway(Slot slot, Order::Sort sort);
+  void TurnAway(Slot slot, bool writes);
   uint8_t Flags(bool writes, resp::Protocol protocol) const;
   void Submit(Bytes text, Slot slot, Order::Sort sort, bool writes);
   // Asks for something that spans slots, once no write that got -UNCERTAIN can land behind it.
@@ -138,7 +147,8 @@ class Dispatcher final : public resp::Intake, Caller {
   const Bytes* input_ = nullptr;
   std::string transaction_;
   Slot queued_slot_ = link::kNoSlot;
-  bool queued_write_ = false;
+  std::vector<KeyHash> queued_writes_;
+  std::vector<KeyHash> queued_reads_;
   size_t weight_at_node_ = 0;  // What a node counts for it, against the same limit.
   resp::Charge queued_;
   bool replaying_ = false;  // The gateway before this one has answered these commands.
@@ -155,12 +165,13 @@ class Dispatcher final : public resp::Intake, Caller {
   enum class Stage : uint8_t { kWaiting, kRunning, kDone } errand_stage_ = Stage::kWaiting;
 
   BarredSlots bars_;
+  Instant fenced_at_ = context_.now;
   Trail trail_;
   Gate gate_{context_, session_, trail_};
-  OpenWatch open_watch_{context_.shared.fences};
+  OpenTransaction open_transaction_{context_.shared.fences};
   resp::SharedPermit named_;                     // The one whose user the trail knows.
   Gate::Verdict verdict_ = Gate::Verdict::kRun;  // These two are of the command being dispatched.
-  bool guarded_ = false;
+  Gate::Write write_;
 };
 
 }  // namespace tercet::gateway

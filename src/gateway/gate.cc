@@ -6,9 +6,10 @@ namespace tercet::gateway {
 namespace {
 
 using Kind = Fences::Kind;
+using Knowledge = Trail::Knowledge;
 using Verdict = Gate::Verdict;
 
-// By then another process has judged a hang-up, though it may have later ones, or all its senders are in doubt.
+// By then another process has judged a hang-up, though it may have later ones, or it stands still and is in doubt.
 constexpr Duration kSiblingIsDoubtedAfter = 1500ms;
 
 }  // namespace
@@ -32,16 +33,29 @@ std::string_view Gate::ErrorOf(Verdict verdict) {
 Verdict Gate::Judge(const Write& write) {
   awaits_client_ = false;
   const Verdict verdict = Decide(write);
-  if (!std::exchange(waiting_, std::nullopt)) waiting_since_ = Instant::max();
+  if (!std::exchange(waiting_, nullptr)) waiting_since_ = Instant::max();
   if (verdict != Verdict::kWait) return verdict;
   waiting_since_ = std::min(waiting_since_, context_.now);
   out_of_patience_ |= awaits_client_
                           ? context_.now - waiting_since_ >= Fences::kLongestWait
                           : context_.now - std::max(waiting_since_, context_.ThawedAt()) >= context_.options.deadline;
   if (out_of_patience_) return Verdict::kMayRepeat;
-  waiting_ = write;
+  waiting_ = &write;
   context_.switchboard.WakeSoon(session_);
   return verdict;
+}
+
+void Gate::OnTurnedAway(const Write& write, Verdict verdict) {
+  if (verdict == Verdict::kAbort) return trail_.Learn(Knowledge::kOfLostWatch);
+  const bool crash = verdict == Verdict::kAfterCrash;
+  const bool continues = verdict == Verdict::kMayContinue;
+  context_.runtime.Count(crash ? "gateway.write_refused_after_crash" : "gateway.repeat_refused");
+  if (blamed_ != nullptr) fences_.OnRefused(*blamed_, context_.now);
+  if (continues && !trail_.Knows(Knowledge::kOfLostWatch) && std::exchange(warned_by_, blamed_) != blamed_)
+    blamed_->OnWarned();
+  trail_.OnRefused(write.transaction && (continues || crash) ? Knowledge::kOfLostWatch
+                   : continues                               ? Knowledge::kOfLostMulti
+                                                             : Knowledge::kHasWritten);
 }
 
 bool Gate::AwaitsHangUps() {
@@ -51,7 +65,7 @@ bool Gate::AwaitsHangUps() {
     if (context_.shared.has_siblings) awaits_sibling_until_ = context_.now + kSiblingIsDoubtedAfter;
     question_ = 0;
     out_of_patience_ = false;
-    after_crash_ = MeetCrash({.guarded = true, .transaction = true}) != Verdict::kRun;
+    after_crash_ = MeetCrash(/*guarded=*/true, /*transaction=*/true, /*watches=*/false) != Verdict::kRun;
   } else if (hang_up_ != 0 && !lookout.WatchesUpTo(hang_up_)) {
     hang_up_ = 0;
   }
@@ -63,11 +77,12 @@ bool Gate::AwaitsHangUps() {
 Verdict Gate::Decide(const Write& write) {
   blamed_ = nullptr;
   if (context_.shared.crash_undecided) return Verdict::kWait;
-  const bool writes = !write.only_reads;
+  const bool writes = !write.only_reads();
   if (writes && trail_.deserted()) return Verdict::kDeserted;
   // The rest of a transaction is the first that its new connection writes.
-  if (writes && AwaitsHangUps() && (write.guarded || !trail_.has_written())) return Verdict::kWait;
-  const Verdict of_crash = writes && after_crash_ ? MeetCrash(write) : Verdict::kRun;
+  if (writes && AwaitsHangUps() && (write.guarded() || !trail_.Knows(Knowledge::kHasWritten))) return Verdict::kWait;
+  const Verdict of_crash =
+      writes && after_crash_ ? MeetCrash(write.guarded(), write.transaction, !write.watched.empty()) : Verdict::kRun;
   if (of_crash == Verdict::kAfterCrash) return of_crash;
   const Instant now = fences_.TimeAt(context_.now);
   // A fence is raised before its doubt is withdrawn, so one of the two is seen.
@@ -81,8 +96,6 @@ Verdict Gate::Decide(const Write& write) {
     for (Fences::Fence* fence : near_) {
       const Verdict verdict = Meet(*fence, write, now);
       if (verdict <= worst) continue;
-      if (fence->image != 0 && !trail_.Identify()) return Verdict::kWait;
-      if (!fence->MayBeOf(trail_.sender())) continue;
       worst = verdict;
       blamed_ = fence;
     }
@@ -102,16 +115,15 @@ bool Gate::CoversConnection(Instant raised, Instant until, Instant now, bool how
 }
 
 // A crash may have taken any watch or open MULTI of any sender.
-Verdict Gate::MeetCrash(const Write& write) const {
+Verdict Gate::MeetCrash(bool guarded, bool transaction, bool watches) const {
   const Instant until = context_.shared.fences->refuse_writes_until.load(std::memory_order_relaxed);
   if (context_.shared.RefusesWrites(context_.now) ||
-      (write.guarded && CoversCall(until - Fences::kLength, until, context_.now))) {
+      (guarded && CoversCall(until - Fences::kLength - CrashSearch::kPatience, until, context_.now))) {
     return Verdict::kAfterCrash;
   }
-  if (trail_.warned() || !CoversConnection({}, until, context_.now)) return Verdict::kRun;
-  if (!write.transaction)
-    return fences_.has_seen_open_multi() && !trail_.has_written() ? Verdict::kAfterCrash : Verdict::kRun;
-  return write.watched_keys == 0 ? Verdict::kAfterCrash : Verdict::kAbort;
+  if (trail_.Knows(Knowledge::kOfLostWatch) || !CoversConnection({}, until, context_.now)) return Verdict::kRun;
+  if (transaction) return watches ? Verdict::kAbort : Verdict::kAfterCrash;
+  return fences_.has_seen_open_multi() && !trail_.Knows(Knowledge::kHasWritten) ? Verdict::kAfterCrash : Verdict::kRun;
 }
 
 bool Gate::Matters(const Fences::Fence& fence, Instant now) const {
@@ -124,39 +136,49 @@ bool Gate::Matters(const Fences::Fence& fence, Instant now) const {
 
 // Only a later connection can continue a transaction.
 bool Gate::MayContinue(const Fences::Fence& fence, Instant now, bool however_late) const {
-  const bool warned = trail_.warned() || (fence.kind == Kind::kInMulti && trail_.write_warned());
-  return trail_.opened_at() > fence.opened.load() &&
-         (CoversCall(fence.raised, fence.until, now) ||
-          (!warned && CoversConnection(fence.raised, fence.until, now, however_late)));
+  const bool warned = trail_.Knows(fence.kind == Kind::kInMulti ? Knowledge::kOfLostMulti : Knowledge::kOfLostWatch);
+  if (trail_.opened_at() <= fence.opened.load()) return false;
+  if (warned) return now < fence.until.load();
+  return CoversCall(fence.raised, fence.until, now) || CoversConnection(fence.raised, fence.until, now, however_late);
 }
 
 Verdict Gate::Meet(const Fences::Fence& fence, const Write& write, Instant now) {
   const Kind kind = fence.kind;
-  if (write.only_reads) {
-    const bool keyless = write.slot == kSlotCount;
-    const bool keyless_told = keyless_warned_ || !MayContinue(fence, now, fence.unwarned_keyless > 0);
-    const bool told = now >= fence.until.load() && (trail_.warned() || (keyless && keyless_told));
-    return kind == Kind::kWatched && !told && (keyless || fence.Has(write.slot)) ? Verdict::kMayContinue
-                                                                                 : Verdict::kRun;
+  if (kind == Kind::kWatched) return MeetLostWatch(fence, write, now);
+  if (write.only_reads()) return Verdict::kRun;
+  if (kind == Kind::kDoubt) return MeetDoubt(fence, write);
+  // The rest of a MULTI may name any key of its slot.
+  if (kind == Kind::kInMulti && fence.Has(write.slot)) return Verdict::kMayContinue;
+  return kind == Kind::kWrote && MayRepeat(fence, write) ? Verdict::kMayRepeat : Verdict::kRun;
+}
+
+bool Gate::MayRepeat(const Fences::Fence& fence, const Write& write) const {
+  return fence.Has(write.slot) &&
+         std::ranges::any_of(write.changed, [&](KeyHash key) { return fences_.Covers(fence, key); });
+}
+
+Verdict Gate::MeetDoubt(const Fences::Fence& doubt, const Write& write) {
+  if (!write.guarded() && trail_.Knows(Knowledge::kHasWritten)) return Verdict::kRun;
+  // Of two that have hung up with input left, the older goes first.
+  const bool may_write = doubt.has_input && !(trail_.may_be_gone() && trail_.client() < doubt.client);
+  if (!may_write && !MayRepeat(doubt, write)) return Verdict::kRun;
+  if (question_ == 0) question_ = fences_.Ask();
+  if (doubt.answered >= question_) return Verdict::kRun;
+  // A write must not outwait a doubt that is about to lapse.
+  awaits_client_ |= doubt.answered == 0 || doubt.until.load() - context_.now < Fences::kLongestWait;
+  return Verdict::kWait;
+}
+
+Verdict Gate::MeetLostWatch(const Fences::Fence& fence, const Write& write, Instant now) const {
+  const auto lost = [&](KeyHash key) {
+    return fences_.Covers(fence, key) && !std::ranges::binary_search(write.watched, key);
+  };
+  if (!write.transaction || !fence.Has(write.slot) ||
+      (std::ranges::none_of(write.changed, lost) && std::ranges::none_of(write.read, lost))) {
+    return Verdict::kRun;
   }
-  if (kind == Kind::kDoubt) {
-    if (!write.guarded && trail_.has_written()) return Verdict::kRun;
-    // Of two that have hung up with input left, the older goes first.
-    const bool may_write = fence.has_input && !(trail_.may_be_gone() && trail_.client() < fence.client);
-    if (!may_write && !(write.guarded && fence.Has(write.slot))) return Verdict::kRun;
-    if (question_ == 0) question_ = fences_.Ask();
-    if (fence.answered >= question_) return Verdict::kRun;
-    // A write must not outwait a doubt that is about to lapse.
-    awaits_client_ |= fence.answered == 0 || fence.until.load() - context_.now < Fences::kLongestWait;
-    return Verdict::kWait;
-  }
-  if (!fence.Has(write.slot)) return Verdict::kRun;
-  if (kind == Kind::kInMulti) return Verdict::kMayContinue;
-  if (kind == Kind::kWrote) return write.guarded ? Verdict::kMayRepeat : Verdict::kRun;
-  if (kind != Kind::kWatched || !write.transaction) return Verdict::kRun;
-  if (write.watched_keys == 0) return Verdict::kMayContinue;
-  const bool whole = write.watched_keys == fence.watched_keys || trail_.warned() || !MayContinue(fence, now, false);
-  return whole ? Verdict::kRun : Verdict::kAbort;
+  if (write.watched.empty()) return Verdict::kMayContinue;
+  return trail_.Knows(Knowledge::kOfLostWatch) || !MayContinue(fence, now, false) ? Verdict::kRun : Verdict::kAbort;
 }
 
 }  // namespace tercet::gateway

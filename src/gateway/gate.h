@@ -9,12 +9,18 @@ namespace tercet::gateway {
 // Keeps one connection's writes from running if another connection of its sender has ended badly, or the gateway has.
 class Gate {
  public:
+  // A write command, or a transaction with keys.
   struct Write {
-    Slot slot = 0;         // It is kSlotCount for a transaction with no key, which only reads.
-    bool guarded = false;  // A repeat of it would do harm.
+    // Whether a repeat of it would do harm.
+    bool guarded() const { return !changed.empty(); }
+    // Only a lost watch can make such a transaction wrong.
+    bool only_reads() const { return transaction && changed.empty() && watched.empty(); }
+
+    Slot slot = 0;
     bool transaction = false;
-    uint64_t watched_keys = 0;  // As in Unfinished.
-    bool only_reads = false;    // It is a transaction, which only a lost watch can make wrong.
+    std::vector<KeyHash> changed;  // None if a repeat is harmless.
+    std::vector<KeyHash> read;
+    std::vector<KeyHash> watched;  // Sorted.
   };
   enum class Verdict : uint8_t {
     kRun,
@@ -38,29 +44,27 @@ class Gate {
     return looked_ && hang_up_ == 0 && !awaits_sibling_until_ && near_.empty() && version_ == fences_.version() &&
            !trail_.deserted() && !after_crash_;
   }
+  // If it must wait, `write` must last until the next is judged.
   Verdict Judge(const Write& write);
-  // The verdict was kMayContinue, and the client is told.
-  void OnWarning() {
-    if (blamed_ != nullptr && !trail_.warned() && std::exchange(warned_by_, blamed_) != blamed_)
-      blamed_->OnWarned(/*keyless=*/false);
-  }
-  void OnKeylessWarning() {
-    if (!std::exchange(keyless_warned_, true) && blamed_ != nullptr) blamed_->OnWarned(/*keyless=*/true);
-  }
-  bool waiting() const { return waiting_.has_value(); }
+  // The client is told of the last verdict, which was neither kRun nor kWait.
+  void OnTurnedAway(const Write& write, Verdict verdict);
+  bool waiting() const { return waiting_ != nullptr; }
   // Whether the write that last had to wait still has to.
-  bool Waits() { return waiting_ && Judge(Write(*waiting_)) == Verdict::kWait; }
+  bool Waits() { return waiting() && Judge(*waiting_) == Verdict::kWait; }
   // Requires: it is a refusal.
   static std::string_view ErrorOf(Verdict verdict);
 
  private:
   Verdict Decide(const Write& write);
   bool AwaitsHangUps();
-  Verdict MeetCrash(const Write& write) const;
+  Verdict MeetCrash(bool guarded, bool transaction, bool watches) const;
   // Whether a lost connection's transaction may go on in the present call. `however_late` that one has opened.
   bool MayContinue(const Fences::Fence& fence, Instant now, bool however_late) const;
   bool Matters(const Fences::Fence& fence, Instant now) const;
   Verdict Meet(const Fences::Fence& fence, const Write& write, Instant now);
+  Verdict MeetDoubt(const Fences::Fence& doubt, const Write& write);
+  Verdict MeetLostWatch(const Fences::Fence& fence, const Write& write, Instant now) const;
+  bool MayRepeat(const Fences::Fence& fence, const Write& write) const;
   // Whether a fence that stood between these times holds for the present call, or for the connection.
   bool CoversCall(Instant raised, Instant until, Instant now) const;
   bool CoversConnection(Instant raised, Instant until, Instant now, bool however_late = false) const;
@@ -75,12 +79,11 @@ class Gate {
   std::optional<Instant> awaits_sibling_until_;
   uint64_t question_ = 0;
   bool after_crash_ = false;
-  bool keyless_warned_ = false;
   uint64_t version_ = 0;
   std::vector<Fences::Fence*> near_;    // Those that may matter, as of that version.
   Fences::Fence* blamed_ = nullptr;     // For the last verdict.
   Fences::Fence* warned_by_ = nullptr;  // It counts this connection once, and holds to the end of that call.
-  std::optional<Write> waiting_;
+  const Write* waiting_ = nullptr;
   Instant waiting_since_;
   bool awaits_client_ = false;    // And not just its thread.
   bool out_of_patience_ = false;  // The rest of the present input waits no more.

@@ -70,10 +70,7 @@ class Gateway::Impl final : Switchboard {
 
   Health health() const {
     Health health{.request_bytes = context_.request_bytes, .reply_bytes = context_.reply_bytes};
-    ForEach([&health](Session& session) {
-      health.held_requests += session.orders().held();
-      health.senders.insert(session.sender());
-    });
+    ForEach([&health](Session& session) { health.held_requests += session.orders().held(); });
     bool in_touch = false;
     std::set<std::string> detours;
     std::set<std::string> unreached;
@@ -207,7 +204,7 @@ class Gateway::Impl final : Switchboard {
       context_.woke_at = context_.now;
     }
     context_.thawed_at = context_.ThawedAt();
-    context_.ticked_at = context_.now;
+    context_.tick_gap = context_.now - std::exchange(context_.ticked_at, context_.now);
     ForEach([](Session& session) { session.TickOften(); });
     shared_->commands_received += std::exchange(context_.commands, 0);
     context_.runtime.Count("gateway.writes", std::exchange(context_.writes, 0));

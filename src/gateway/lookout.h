@@ -2,8 +2,8 @@
 
 #include <memory>
 #include <optional>
-#include <vector>
 
+#include "base/units.h"
 #include "runtime/far_end.h"
 #include "runtime/network.h"
 
@@ -25,11 +25,9 @@ class Lookout {
   virtual bool WatchesUpTo(uint64_t /*hang_up*/) { return false; }
   // Whether another process of the gateway still watches a connection that has ended.
   virtual bool HangUpElsewhere() { return false; }
-  // These processes, as in Shared::id, no longer count for that.
-  virtual void Overlook(std::vector<uint64_t> /*processes*/) {}
   virtual std::optional<FarEnd> FarEndOf(const Stream& /*stream*/) { return std::nullopt; }
-  // Null if there is no way to find it.
-  virtual std::shared_ptr<const FoundImage> FindImage(const Stream& /*stream*/) { return nullptr; }
+  // How long ago the stream's latest input arrived. It may overstate that.
+  virtual Duration AgeOfInput(const Stream& /*stream*/) { return {}; }
   // At least as many bytes as were written to the stream and its client has not read. Of another machine, it is only
   // known what has reached that.
   virtual size_t Unread(const Stream& stream) {

@@ -40,7 +40,6 @@ struct Order {
   uint8_t sent_flags = 0;       // What the node was told.
   uint8_t room = 0;             // As in link::Header.
   bool in_doubt = false;        // It is a write that may have been applied.
-  bool guarded = false;         // It is a write whose repeat would do harm.
   bool lost = false;            // The link of its last sending ended before the reply came.
   bool withheld = false;        // It is not run any more. While it is in doubt, owners are only asked for its receipt.
   uint8_t owners_outlived = 0;  // Before that sending.

@@ -55,14 +55,9 @@ Duration Orders::WaitAtNode() {
   return plain ? std::min(waited, order.link->WaitInQueue()) : Duration();
 }
 
-SlotSet Orders::MayHaveWritten(bool held) {
-  SlotSet slots = written_.All();
-  for (uint64_t i = head_; i < tail_; ++i) {
-    const Order& order = At(i);
-    if (order.state == State::kDone || !order.guarded) continue;
-    if (held || order.state == State::kSent || order.in_doubt) slots.Add(order.slot);
-  }
-  return slots;
+void Orders::ExportWritten(Remains& remains, bool held) {
+  written_.OnAnswered(head_);
+  written_.Export(remains, [&](uint64_t i) { return held || At(i).state != State::kHeld || At(i).in_doubt; });
 }
 
 void Orders::NoteUnsettled(Settled& settled) {
@@ -99,7 +94,7 @@ void Orders::Add(Bytes text, Slot slot, Order::Sort sort, uint8_t flags, std::un
   order.room = 0;
   order.needed_bytes = 0;
   order.waited_ms = static_cast<uint32_t>(outage_clock_.Waited(context_.now) / 1ms);
-  order.in_doubt = order.lost = order.guarded = order.withheld = false;
+  order.in_doubt = order.lost = order.withheld = false;
   order.owners_outlived = 0;
   if (order.writes()) ++context_.next_number;
 
@@ -298,7 +293,6 @@ void Orders::PrefetchAfter(uint64_t sequence) {
 void Orders::TakeReply(Order& order, std::string_view body, const Bytes& input) {
   room_.Observe(order.sort, body.size());
   if (order.sort == Order::Sort::kScan) scan_served_at_ = context_.now;
-  if (order.guarded) written_.Add(order.slot);
   Finish(order, body.empty() ? Bytes() : Keep(body, input));
 }
 
@@ -371,6 +365,7 @@ void Orders::FitWindow() {
 void Orders::Advance(Stream* output, bool news) {
   if (!troubles_.empty()) Retry(news);
   Deliver(output);
+  written_.OnAnswered(head_);
   ReleaseRequest(texts_.Release(head_));
   if (ring_.ShrinkIfCrowded(head_, tail_)) {
     if (lanes_.empty()) lanes_ = {};

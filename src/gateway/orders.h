@@ -12,7 +12,7 @@
 #include "gateway/request_texts.h"
 #include "gateway/router.h"
 #include "gateway/slot_map.h"
-#include "gateway/slot_set.h"
+#include "gateway/written_keys.h"
 #include "resp/protocol/command_ring.h"
 
 namespace tercet::gateway {
@@ -61,10 +61,10 @@ class Orders {
     return empty() || At(head_).state == Order::State::kDone ? std::nullopt : std::optional(At(head_).slot);
   }
   size_t held() const;
-  // Where guarded writes that are over may have been applied.
-  RecentSlots& written() { return written_; }
-  // Those, and where others are under way or in doubt, or are `held` too.
-  SlotSet MayHaveWritten(bool held);
+  // It must hear of a write's keys before the order is added.
+  WrittenKeys& written() { return written_; }
+  // Lists those that a node may have had, and those that are `held` too.
+  void ExportWritten(Remains& remains, bool held);
 
   // Small texts are copied, so that they don't keep a large buffer alive.
   Bytes Keep(std::string_view text, const Bytes& buffer) {
@@ -72,8 +72,6 @@ class Orders {
   }
   // A small text need not outlast the call.
   void Add(Bytes text, Slot slot, Order::Sort sort, uint8_t flags, std::unique_ptr<Order::Question> question = nullptr);
-  // Says that the newest order is a guarded write.
-  void Guard() { At(tail_ - 1).guarded = true; }
   // Empty is OK.
   void AddReply(Bytes reply);
   // The next commands are a new pipeline. If it is to be answered `whole`, the outlet keeps its first nil or error.
@@ -227,7 +225,7 @@ class Orders {
   RequestTexts texts_{context_.spare_chunks};
   Slab slab_;
   OutageClock outage_clock_;
-  RecentSlots written_;
+  WrittenKeys written_;
   bool hurried_ = false;
   bool spared_ = false;
   bool abandoned_ = false;

@@ -204,12 +204,13 @@ void Orders::GiveUp(Slot slot, Lane& lane, const Bytes& error) {
   const bool spares_reads = lane.troubled && troubles_.at(slot).spares_reads;
   if (std::exchange(lane.troubled, false)) troubles_.erase(slot);
   for (uint64_t sequence = lane.first; sequence != kNone;) {
-    Order& order = At(sequence);
+    const uint64_t own = sequence;
+    Order& order = At(own);
     sequence = order.next == 0 ? kNone : Unfinished(sequence + order.next);
     if (spares_reads && !order.writes()) continue;
     if (!abandoned_) context_.runtime.Count(order.in_doubt ? "gateway.write_uncertain" : "gateway.given_up");
     if (order.in_doubt) router_.doubts().insert(slot);
-    if (order.in_doubt && order.guarded) written_.Add(slot);
+    if (!order.in_doubt) written_.OnUnsent(own);
     Finish(order, order.in_doubt ? ErrorReply(kLost) : error);
   }
   if (!abandoned_) on_given_up(slot, error);

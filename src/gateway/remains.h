@@ -2,18 +2,21 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "base/ids.h"
 
 namespace tercet::gateway {
 
+using KeyHash = uint32_t;  // Never zero.
+
 // What a library's next connection has in common with its last. Each part is a hash, or zero if it is not known.
 struct Sender {
   uint64_t host = 0;
   uint64_t user = 0;
   uint64_t program = 0;  // As in FarEnd.
-  uint64_t image = 0;    // As in FoundImage.
+  uint64_t image = 0;    // Only release 0.5.0 uses it.
 
   auto operator<=>(const Sender&) const = default;
 };
@@ -21,8 +24,9 @@ struct Sender {
 // A transaction that a connection has begun.
 struct Unfinished {
   std::optional<Slot> watched_slot;
-  uint64_t watched_keys = 0;       // A hash of them all.
+  uint64_t watched_keys = 0;       // Only release 0.5.0 uses it.
   std::optional<Slot> multi_slot;  // If a MULTI is open. It is kSlotCount until that names a key.
+  std::vector<KeyHash> watched;    // If there are none, any key of the slot may be.
 };
 
 // What a connection's sender must be kept from, should the connection end badly.
@@ -31,11 +35,13 @@ struct Remains {
   int64_t opened_ns = 0;  // By the clock that all processes of the machine share.
   std::vector<Slot> written;
   Unfinished unfinished;
-  bool has_written = false;  // Ever, or has tried to.
+  bool has_written = false;  // This, `warned` and `write_warned` stand for a Trail::Knowledge.
   bool pipelines = false;    // Its last input may have been a piece of a longer call.
-  bool warned = false;       // Its program has learnt that an earlier connection's transaction is over.
-  bool write_warned =
-      false;  // It has learnt so only of a MULTI, by a plain write's refusal. It may still trust a watch.
+  bool warned = false;
+  bool write_warned = false;
+  std::vector<KeyHash> written_keys;  // One for each of `written`. If there are none, those slots count whole.
+  bool sends_ahead = false;           // It has sent a command of its own while it was owed a reply.
+  std::string name;                   // The sender, for operators.
 };
 
 }  // namespace tercet::gateway

@@ -55,7 +55,7 @@ size_t Session::OnInput(const Bytes& input) {
   if (dropping_ && idle()) dropping_ = false;
   input_.Clear();
   if (const uint64_t received = consumed_ + input.size(); received > received_) {
-    dispatcher_.trail().OnInput(received, consumed_ == received_ && dispatcher_.at_rest());
+    dispatcher_.trail().OnInput(received, consumed_ == received_ && dispatcher_.at_rest(), flow());
     dispatcher_.gate().OnInput();
     orders().outage_clock().OnArrival(received, context_.now);
     if (AwaitsProof() && consumed_ == received_) NoteReading();
@@ -98,6 +98,7 @@ size_t Session::Consume(const Bytes& input) {
   dispatcher_.set_overdue(refusing_);
   if (refusing_) dispatcher_.bars().OnOverload(context_.now);
   paused_ = MustWait();
+  in_a_command_ = false;
   if (dispatcher_.has_permit()) stream_->Trust();
   while (consumed_ < received && !closing_ && !paused_) {
     orders().outage_clock().OnDispatched(consumed_);
@@ -117,6 +118,7 @@ size_t Session::Consume(const Bytes& input) {
       consumed_ += parser_.Abandon();
       continue;
     } else if (parsed.kind == resp::Parsed::Kind::kIncomplete) {
+      in_a_command_ = true;
       input_.Set(context_.request_bytes, parsed.size);
       if (parsed.size > kSmallBytes) stream_->Expect(parsed.size);
       break;
@@ -139,15 +141,15 @@ bool Session::AwaitsProof() const {
 }
 
 void Session::NoteReading() {
-  constexpr size_t kShortestReply = 3;
-  const uint64_t written = orders().written_replies().all;
-  const uint64_t unread = (context_.shared.lookout->Unread(*stream_) + kShortestReply - 1) / kShortestReply;
-  if (unread <= written) dispatcher_.bars().OnRead(written - unread);
+  if (const std::optional<uint64_t> read = dispatcher_.trail().RepliesRead()) dispatcher_.bars().OnRead(*read);
 }
 
 void Session::NoteQuiet() {
-  if (!AwaitsProof() || consumed_ < received_ || parser_.skipping() || stream_->queued_bytes() > 0) return;
-  if (!context_.shared.lookout->HasInput(*stream_)) dispatcher_.bars().OnQuiet(orders().written_replies().all);
+  const bool whole = consumed_ == received_;
+  if (!AwaitsProof() || parser_.skipping() || stream_->queued_bytes() > 0) return;
+  if (!whole && !(in_a_command_ && dispatcher_.HasOutlastedFence())) return;
+  if (context_.shared.lookout->HasInput(*stream_)) return;
+  whole ? dispatcher_.bars().OnQuiet(orders().written_replies().all) : dispatcher_.bars().OnQuietInACommand();
 }
 
 void Session::SeekProof() {

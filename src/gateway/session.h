@@ -18,7 +18,6 @@ class Session final : StreamHandler {
   ~Session() override { Detach(); }
 
   Orders& orders() { return dispatcher_.orders(); }
-  const Sender& sender() const { return dispatcher_.trail().sender(); }
   // Null once the client is gone.
   const Stream* stream() const { return stream_.get(); }
   bool idle() const { return !owes_replies() && (!stream_ || (dropped_ == 0 && stream_->queued_bytes() == 0)); }
@@ -78,10 +77,11 @@ class Session final : StreamHandler {
   bool may_leave_ = false;
 
   bool paused_ = false;
-  bool yields_ = false;       // It takes no command until the loop's next turn.
-  bool refusing_ = false;     // A refusal at the door has yet to leave, and no command may pass it.
-  bool closing_ = false;      // No more commands will be taken.
-  bool input_ended_ = false;  // Commands that were read ahead may be left.
+  bool yields_ = false;        // It takes no command until the loop's next turn.
+  bool refusing_ = false;      // A refusal at the door has yet to leave, and no command may pass it.
+  bool closing_ = false;       // No more commands will be taken.
+  bool input_ended_ = false;   // Commands that were read ahead may be left.
+  bool in_a_command_ = false;  // All the input that is left is the start of one.
   uint64_t consumed_ = 0;
   uint64_t received_ = 0;
   uint64_t refused_end_ = 0;  // Of the input that was held behind a refusal at the door.

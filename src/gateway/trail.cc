@@ -1,25 +1,40 @@
 #include "gateway/trail.h"
 
-#include <algorithm>
+#include <fmt/core.h>
 
-#include "base/hash.h"
+#include <algorithm>
+#include <array>
+
+#include "gateway/link.h"
 
 namespace tercet::gateway {
 namespace {
 
+// No library times out, and sends its call again, sooner than this.
+constexpr Duration kCancelsWithin = 100ms;
 // No library's default timeout for a repeat is below twice this.
 constexpr Duration kStalledAfter = 400ms;
-// No library pauses so long within a call, with every reply read.
+// Input that follows a reply so closely was sent because of it.
+constexpr Duration kPrompt = 2ms;
+// No library pauses so long within a call.
 constexpr Duration kLongestPause = 5s;
-// It costs too much to find the process of each connection that lives no longer.
-constexpr Duration kShortLife = 50ms;
-constexpr Duration kReadWithin = 50ms;
+constexpr Duration kListensFor = 50ms;
 constexpr Duration kResetWithin = 100ms;
-constexpr Duration kShorterThanTimeouts = 250ms;
-// Libraries write a long pipeline in larger pieces.
-constexpr size_t kLeastPiece = 2 * kKiB;
 
-bool IsJedis(const resp::Client& client) { return client.library.starts_with("jedis"); }
+// These send the commands of many callers on one connection, which may never rest. Each command is a call of its own:
+// they never send one again whose reply they have read.
+bool SharesConnection(const resp::Client& client) {
+  constexpr std::array<std::string_view, 4> kLibraries = {"ioredis", "node-redis", "Glide", "Lettuce"};
+  return std::ranges::any_of(kLibraries, [&client](std::string_view name) { return client.library.starts_with(name); });
+}
+
+Trail::Knowledge KnowledgeOf(const Remains& remains) {
+  using enum Trail::Knowledge;
+  return remains.warned         ? kOfLostWatch
+         : remains.write_warned ? kOfLostMulti
+         : remains.has_written  ? kHasWritten
+                                : kNothing;
+}
 
 }  // namespace
 
@@ -36,20 +51,21 @@ Trail::Trail(Context& context, SessionId session, const ConnectionState& state, 
       sender_(state.remains.sender),
       opened_at_(Duration(state.remains.opened_ns)),
       watched_(lookout_.Watch(stream, state.id)),
+      known_(KnowledgeOf(state.remains)),
+      piece_bytes_(state.remains.pipelines ? kLeastPiece : 0),
       call_began_at_(context.now),
       moved_at_(context.now),
       aged_at_(context.now),
       input_at_(context.now),
-      has_written_(state.remains.has_written),
-      warned_(state.remains.warned),
-      write_warned_(state.remains.write_warned),
-      pipelined_(state.remains.pipelines),
-      wrote_(!state.remains.written.empty()),
-      many_users_(wrote_ && sender_.user == 0) {
-  for (const Slot slot : state.remains.written) orders_.written().Add(slot);
+      sends_ahead_(state.remains.sends_ahead),
+      many_users_(!state.remains.written.empty() && sender_.user == 0) {
+  orders_.written().Import(state.remains);
   const std::optional<FarEnd> far = Look();
-  visible_ = far.has_value();
-  if (sender_.host != 0) return;
+  // A socket that has failed is described wherever its client is.
+  local_ = far && !(far->reset && state.from_afar);
+  const bool handed_over = sender_.host != 0;
+  if (handed_over || lookout_.AgeOfInput(stream) >= kCancelsWithin / 2) old_input_until_ = context.now + kCancelsWithin;
+  if (handed_over) return;
   sender_ = {Hash(state.from_afar ? client.address.host : "") | 1, 0, far ? far->program : 0};
   // While it waited to be accepted, nobody could see its hang-up, so its repeat may have run already.
   deserted_ = context.StoodStill() > (far && far->reads ? 2 * kStalledAfter : Duration()) && FindsHangUp(true);
@@ -57,131 +73,107 @@ Trail::Trail(Context& context, SessionId session, const ConnectionState& state, 
 
 bool Trail::SetUser(std::string_view user) {
   const uint64_t before = std::exchange(sender_.user, Hash(user) | 1);
-  many_users_ |= wrote_ && before != sender_.user;
+  many_users_ |= wrote() && before != sender_.user;
   return before != sender_.user;
-}
-
-bool Trail::Identify() {
-  if (sender_.image != 0) return true;
-  if (!image_) image_ = lookout_.FindImage(*stream_);
-  const FoundImage* found = image_->get();
-  if (found != nullptr && !found->ready) return false;
-  if (found != nullptr) sender_.image = found->image;
-  return true;
 }
 
 // Input that waits for a login may be anybody's.
 Sender Trail::SenderOfWrites() const {
-  Sender sender = sender_;
-  if (many_users_ || !client_.permit) sender.user = 0;
-  return sender;
+  return {sender_.host, many_users_ || !client_.permit ? 0 : sender_.user, sender_.program};
 }
 
 // A socket that is closed with input unread vanishes a moment before its reset comes. One that is closed in order
 // vanishes too, if the kernel's table of such sockets is full.
 std::optional<FarEnd> Trail::Look() const {
   const std::optional<FarEnd> far = lookout_.FarEndOf(*stream_);
-  if (far || !visible_) return far;
-  return FarEnd{.reset = !hung_up_ || context_.now - hung_up_at_ < kResetWithin || !stream_->delivered()};
+  if (far || !local_) return far;
+  return FarEnd{.reset = !hung_up() || context_.now - hung_up_at_ < kResetWithin || !stream_->delivered()};
 }
 
 bool Trail::AwaitsReset() const {
-  if (quit_ && wrote_ && !hung_up_) return visible_ ? HasUnread() : context_.now - moved_at_ < kStalledAfter;
-  return wrote_ && owed_ && visible_ && context_.now - hung_up_at_ < kResetWithin && !lookout_.FarEndOf(*stream_);
+  return wrote() && owed() && local_ && context_.now - hung_up_at_ < kResetWithin && !lookout_.FarEndOf(*stream_);
 }
 
-void Trail::LookForLostReplies() {
-  const Instant now = context_.now;
-  if (now - std::max(moved_at_, sounded_at_) < kStalledAfter / 2) return;
-  const bool again = std::exchange(sounded_at_, now) > moved_at_;
-  if (again && undelivered_ == 0) return;
-  const size_t before = std::exchange(undelivered_, stream_->undelivered_bytes());
-  cut_off_ =
-      again && before == undelivered_ && now - moved_at_ < Fences::kLongestCall && stream_->bytes_in_window() > 0;
+// A pipeline may be written in pieces, and one may be answered before the next comes. So a rest need not end a call.
+// Replies that are unread prove that it goes on. That all are read proves less, since a client begins to read as soon
+// as it has written its last piece.
+Trail::Seam Trail::FindSeam() const {
+  const Duration rest = context_.now - moved_at_;
+  const bool in_pieces = wrote() && (sends_ahead_ || Pipelines());
+  if (!local_) {
+    if (!in_pieces || (rest >= kLongestPause && !sends_ahead_)) return Seam::kNewCall;
+    return context_.now - aged_at_ >= kLongestPause ? Seam::kNewCallOrLastPiece : Seam::kMaybeAnyPiece;
+  }
+  if (!in_pieces && !refusal_ && (!wrote() || rest < kPrompt)) return Seam::kNewCall;
+  if (HasUnread()) return Seam::kSameCall;
+  // Had the client read its replies early in so long a rest, a tick would have seen that.
+  if (SharesConnection(client_)) return Seam::kNewCall;
+  return in_pieces || rest >= 2 * kLinkTick ? Seam::kNewCallOrLastPiece : Seam::kNewCall;
 }
 
-bool Trail::HasUnread() const {
-  const std::optional<FarEnd> far = Look();
-  return far && (far->unread > 0 || far->reset);
-}
-
-bool Trail::HasReadAll() const {
-  const std::optional<FarEnd> far = Look();
-  return far && far->unread == 0 && !far->reset;
-}
-
-// A long pipeline is written in pieces, and one may be answered before the next comes. So a rest need not end a call.
-void Trail::OnInput(uint64_t received, bool at_rest) {
-  const uint64_t offset = std::exchange(received_, received);
+void Trail::OnInput(uint64_t received, bool at_rest, const Flow& flow) {
+  const uint64_t bytes = received - std::exchange(received_, received);
   const Instant now = context_.now;
   input_at_ = now;
-  read_all_.reset();
-  pipelined_ = false;
   // Another process may have run its repeat meanwhile. Over TLS, a hang-up may show only once the input is read on.
   stalled_ = context_.StoodStill() > 2 * kStalledAfter && context_.shared.has_siblings;
-  if (stalled_) listens_until_ = now + kReadWithin;
-  if (refusal_ && now - refusal_->at >= Fences::kLength) NoteRefusalRead();
-  if (!at_rest) return;
-  const bool paused = now - std::exchange(moved_at_, now) >= kLongestPause;
-  call_offset_ = offset;
-  call_orders_ = orders_.taken();
-  const bool ages = now - aged_at_ >= kLongestPause;
-  if (((wrote_ && ages) || fenced_) && HasUnread()) return;
+  if (stalled_) listens_until_ = now + kListensFor;
+  // A client that always has a command under way never ends its call.
+  if (refusal_ && now - refusal_->at >= Fences::kLength && RepliesRead() >= refusal_->orders)
+    Learn(std::exchange(refusal_, std::nullopt)->own);
+  ConfirmSeam(flow);
+  if (!at_rest) {
+    sends_ahead_ |= flow.consumed && !orders_.empty() && wrote() && !Pipelines();
+    piece_bytes_ += bytes;
+    if (local_ || now - aged_at_ < kLongestPause || !SharesConnection(client_)) return;
+    aged_at_ = now;
+    seam_ = Seam::kNewCallOrLastPiece;
+    return orders_.written().Age();
+  }
+  seam_ = FindSeam();
+  moved_at_ = now;
+  piece_bytes_ = bytes;
+  if (seam_ == Seam::kSameCall) return;
   call_began_at_ = now;
-  has_written_ |= std::exchange(fenced_, false);
-  warned_ |= warning_;
-  write_warned_ |= write_warning_;
-  if (!ages) return;
+  cancels_until_ = now < old_input_until_ ? Instant() : now + kCancelsWithin - context_.Lag(kLinkTick);
+  if (refusal_) Learn(std::exchange(refusal_, std::nullopt)->in_all);
+  if (seam_ == Seam::kMaybeAnyPiece) return;
   aged_at_ = now;
-  older_precede_pause_ = paused;
+  many_users_ &= wrote();
   orders_.written().Age();
-  if (orders_.written().empty()) Forget();
 }
 
-// A client that always has a command under way never ends its call.
-void Trail::NoteRefusalRead() {
+void Trail::OnRefused(Knowledge knowledge) {
+  if (!refusal_) refusal_ = Refusal{context_.now, orders_.taken() + 1, knowledge};
+  refusal_->in_all = std::max(refusal_->in_all, knowledge);
+}
+
+std::optional<uint64_t> Trail::RepliesRead() const {
   constexpr size_t kShortestReply = 3;
+  const uint64_t written = orders_.written_replies().all;
   const uint64_t unread = (lookout_.Unread(*stream_) + kShortestReply - 1) / kShortestReply;
-  if (orders_.written_replies().all < refusal_->orders + unread) return;
-  has_written_ = true;
-  warned_ |= refusal_->warning;
-  write_warned_ |= refusal_->write_warning;
-  refusal_.reset();
-}
-
-void Trail::OnFenced(Slot slot, bool guarded) {
-  if (!refusal_) refusal_ = Refusal{context_.now, orders_.taken() + 1, warning_, write_warning_};
-  fenced_ = true;
-  wrote_ |= guarded;
-  if (guarded) orders_.written().Add(slot);
-}
-
-void Trail::Forget() {
-  orders_.written() = {};
-  wrote_ = many_users_ = false;
-}
-
-// Some libraries close without waiting for its reply.
-void Trail::OnQuit() {
-  if (wrote_ && orders_.taken() == call_orders_ + 1 && !HasUnread()) Forget();
-  quit_ = ended_ = true;
+  return unread <= written ? std::optional(written - unread) : std::nullopt;
 }
 
 void Trail::OnHangUp(const Flow& flow) {
-  if (std::exchange(hung_up_, true)) return;
+  if (hung_up()) return;
+  peer_ = Peer::kServed;
   hung_up_at_ = context_.now;
-  RestartFences();
-  // Had their replies been left unread, it would have ended with a reset.
-  if (older_precede_pause_ && !HasUnread()) orders_.written().DropOlder();
-  owed_ = !flow.closing || !flow.answered || !flow.consumed || (wrote_ && (!stream_->delivered() || HasUnread()));
   replies_at_hang_up_ = Replies();
+  if (stalled_) fences_.Restart(AsSlowCall(), context_.now);
+  const bool has_read = !wrote() || (stream_->delivered() && !HasUnread());
+  if (has_read && flow.closing && flow.answered && flow.consumed) return;
+  if (has_read && wrote()) OnReadAll(flow);
   // One that means to read on closes its sending side right behind its commands.
-  gave_up_ = owed_ && (context_.now - input_at_ >= kStalledAfter || context_.StoodStill() > 2 * kStalledAfter);
+  const bool late = context_.now - input_at_ >= kStalledAfter || context_.StoodStill() > 2 * kStalledAfter;
+  peer_ = late ? Peer::kGaveUp : Peer::kHungUp;
+  if (!local_ && cancels()) stake_ = Stake::kNothing;
+  if (local_) LookAfterHangUp(flow);
 }
 
 bool Trail::ReadsOn() const {
   const std::optional<FarEnd> far = Look();
-  return far ? far->reads : !gave_up_;
+  return far ? far->reads : peer_ != Peer::kGaveUp;
 }
 
 // The end of a client's output may be stuck behind input that is not being read.
@@ -194,13 +186,18 @@ bool Trail::FindsHangUp(bool thoroughly) const {
 // A client that has closed only its sending side still takes replies. One that has closed both answers with a reset.
 void Trail::LookAfterHangUp(const Flow& flow) {
   const std::optional<FarEnd> far = Look();
-  acknowledges_ |= !far && ((flow.answered && flow.closing) || Replies() > replies_at_hang_up_) && stream_->delivered();
-  closed_ |= far && !far->reads;
-  reads_ = !closed_ && !gave_up_ && (far || acknowledges_);
-  if (reads_) replies_while_reading_ = Replies();
+  const bool replied = (flow.answered && flow.closing) || Replies() > replies_at_hang_up_;
+  if (far && !far->reads) {
+    peer_ = Peer::kClosed;
+    if (cancels()) stake_ = Stake::kNothing;
+  } else if (peer_ == Peer::kHungUp && (far || (replied && stream_->delivered()))) {
+    peer_ = Peer::kReadsOn;
+  }
+  if (peer_ == Peer::kReadsOn) replies_while_reading_ = Replies();
 }
 
 void Trail::Watch(const Flow& flow) {
+  ConfirmSeam(flow);
   if (std::exchange(replies_, orders_.given().for_client) != orders_.given().for_client) moved_at_ = context_.now;
   if (!stalled_) prolonged_at_ = moved_at_;
   // Some libraries time a whole call, so a few replies do not end a stall.
@@ -208,49 +205,76 @@ void Trail::Watch(const Flow& flow) {
   // It is read before the look that answers it.
   const uint64_t question = doubt_ != nullptr ? fences_.questions() : Fences::kNoQuestion;
   const bool asked = doubt_ != nullptr && doubt_->answered < question;
-  if (!hung_up_ && (flow.paused || asked) && FindsHangUp(flow.paused && asked)) OnHangUp(flow);
+  if (!hung_up() && (flow.paused || asked) && FindsHangUp(flow.paused && asked)) OnHangUp(flow);
 
-  if (hung_up_ && owed_ && (wrote_ || !flow.closing)) LookAfterHangUp(flow);
+  if (owed() && (wrote() || !flow.closing)) LookAfterHangUp(flow);
   deserted_ |= may_be_gone() && stalled_;
-  const bool has_input = hung_up_ && !flow.closing && !deserted_;
-  if (hung_up_ && !has_input && !ended_) Fence(false);
-  if (deserted_ && wrote_ && orders_.OnlyAsks()) {
+  const bool has_input = hung_up() && !flow.closing && !deserted_ && stake_ != Stake::kNothing;
+  if (owed() && may_be_gone() && !has_input && stake_ == Stake::kWritesAndTransaction) Fence(false);
+  if (deserted_ && wrote() && orders_.OnlyAsks()) {
     // It may yet get true replies, but its sender must not wait for that.
     Fence(true);
-    Forget();
+    stake_ = Stake::kNothing;
   }
   cut_off_ = cut_off_ && stream_->undelivered_bytes() >= undelivered_;
-  const bool doubtful = has_input || (wrote_ && (hung_up_ ? owed_ : stalled_ || cut_off_));
+  const bool doubtful = has_input || (wrote() && (hung_up() ? owed() : stalled_ || cut_off_));
   doubtful ? KeepDoubt(has_input, question) : WithdrawDoubt();
   if (stalled_ && !deserted_) ProlongFences();
-  if (hung_up_ && watched_ && doubtful && doubt_ == nullptr) {
+  if (hung_up() && watched_ && doubtful && doubt_ == nullptr) {
     // There is no room for a doubt, and others must not wait.
-    deserted_ = closed_ = true;
+    deserted_ = true;
+    peer_ = Peer::kClosed;
     return;
   }
-  if (hung_up_) watched_.reset();
-  if (doubtful || flow.paused) context_.switchboard.LookAgain(session_);
+  if (hung_up()) watched_.reset();
+  if (doubtful || flow.paused) return context_.switchboard.LookAgain(session_);
+
+  // The call is over if its client has read every reply, and has sent nothing since. Where the next input could not
+  // prove that, it is looked for sooner than the next tick.
+  if (!local_ || !wrote() || hung_up() || !flow.answered || !flow.consumed) return;
+  const Duration rest = context_.now - moved_at_;
+  if (rest >= kPrompt && HasReadAll() && !lookout_.HasInput(*stream_)) return orders_.written().Forget();
+  if (rest < kLinkTick && (sends_ahead_ || Pipelines())) context_.switchboard.LookAgain(session_);
 }
 
-// A library that is kept waiting has yet to get to its repeat.
+void Trail::Tick(const Flow& flow) {
+  if (!wrote()) return;
+  if (!local_) LookForLostReplies();
+  if (local_ && !flow.answered && SharesConnection(client_) && HasReadAll()) OnReadAll(flow);
+  Watch(flow);
+}
+
+void Trail::OnReadAll(const Flow& flow) {
+  if (!SharesConnection(client_) || stream_->queued_bytes() > 0) return;
+  orders_.written().Forget();
+  if (!stalled_ && !flow.paused && moved_at_ > call_began_at_)
+    cancels_until_ = moved_at_ + kCancelsWithin - context_.Lag(kLinkTick);
+}
+
+void Trail::LookForLostReplies() {
+  const Instant now = context_.now;
+  if (now - std::max(moved_at_, sounded_at_) < kStalledAfter / 2) return;
+  const bool again = std::exchange(sounded_at_, now) > moved_at_;
+  if (again && undelivered_ == 0) return;
+  const size_t before = std::exchange(undelivered_, stream_->undelivered_bytes());
+  cut_off_ =
+      again && before == undelivered_ && now - moved_at_ < Fences::kLongestCall && stream_->bytes_in_window() > 0;
+}
+
+Fences::SlowCall Trail::AsSlowCall() const {
+  return {sender_, call_began_at_, context_.now - orders_.outage_at() < kStalledAfter};
+}
+
 void Trail::ProlongFences() {
   if (context_.now - prolonged_at_ < kStalledAfter) return;
   const Instant since = std::max(std::exchange(prolonged_at_, context_.now), call_began_at_);
   const std::optional<Slot> awaited = orders_.AwaitedSlot();
-  if (awaited && context_.now - orders_.outage_at() < kStalledAfter) {
-    fences_.Prolong(sender_, call_began_at_, kSlotCount, since, context_.now);
-  } else if (awaited && awaited != link::kNoSlot) {
-    fences_.Prolong(sender_, call_began_at_, *awaited, since, context_.now);
-  }
-}
-
-// One that gives up waiting will make another.
-void Trail::RestartFences() {
-  if (stalled_) fences_.Restart(sender_, call_began_at_, context_.now);
+  const Fences::SlowCall call = AsSlowCall();
+  if (awaited && (call.in_outage || awaited != link::kNoSlot)) fences_.Prolong(call, *awaited, since, context_.now);
 }
 
 void Trail::OnResume(const Flow& flow) {
-  if (!stalled_ || hung_up_ || !FindsHangUp(true)) return;
+  if (!stalled_ || hung_up() || !FindsHangUp(true)) return;
   OnHangUp(flow);
   Watch(flow);
 }
@@ -261,7 +285,11 @@ void Trail::KeepDoubt(bool has_input, uint64_t question) {
     doubted_orders_ = UINT64_MAX;
     if (doubt_ == nullptr) return;
   }
-  if (std::exchange(doubted_orders_, orders_.taken()) != orders_.taken()) doubt_->Add(orders_.MayHaveWritten(true));
+  if (std::exchange(doubted_orders_, orders_.taken()) != orders_.taken()) {
+    Remains remains;
+    orders_.ExportWritten(remains, /*held=*/true);
+    fences_.Widen(*doubt_, remains);
+  }
   doubt_->has_input = has_input;
   doubt_->answered = may_be_gone() || cut_off_ ? 0 : question;
 }
@@ -270,73 +298,73 @@ void Trail::WithdrawDoubt() {
   if (doubt_ != nullptr) Fences::Withdraw(*std::exchange(doubt_, nullptr), client_.id);
 }
 
-void Trail::Tick(const Flow& flow) {
-  if (context_.now - opened_at_ >= kShortLife) Identify();
-  if (!wrote_) return;
-  if (!visible_) LookForLostReplies();
-  if (!flow.answered || !flow.consumed || cut_off_) return Watch(flow);
-  const Duration quiet = context_.now - moved_at_;
-  // Another machine takes replies for a program that stands still, so only its next calls let the slots age.
-  if (!visible_) return;
-  if (!read_all_ && quiet >= kReadWithin && (client_.library.empty() || IsJedis(client_))) read_all_ = HasReadAll();
-  if (hung_up_ || quiet < kLongestPause || context_.now - aged_at_ < kLongestPause) return;
-  aged_at_ = context_.now;
-  if (HasReadAll()) Forget();
-}
-
-// The gateway may have seen that all was read. Else only Jedis, which closes every connection so, is trusted.
-bool Trail::ResetIsInnocent() const {
-  return read_all_.value_or(IsJedis(client_) && moved_at_ - call_began_at_ < kShorterThanTimeouts);
-}
-
-bool Trail::Pipelines() const {
-  return pipelined_ || (received_ - call_offset_ >= kLeastPiece && orders_.taken() > call_orders_ + 1);
-}
-
 bool Trail::MayLackReplies(const Flow& flow, End end) {
   if (!flow.answered || !flow.consumed) return true;
   if (replies_while_reading_ == Replies()) return false;
-  if (end == End::kFailed) return owed_ || !ResetIsInnocent();
-  if (hung_up_ && owed_) LookAfterHangUp(flow);
-  if (hung_up_) return owed_ && !reads_ && !HasReadAll();
-  return quit_ ? HasUnread() : Pipelines() || !HasReadAll();
+  if (end == End::kFailed) {
+    // Jedis closes every connection with a reset, so its pools would fence their last writes again and again.
+    return owed() || !client_.library.starts_with("jedis") || moved_at_ - call_began_at_ >= kStalledAfter / 2;
+  }
+  if (owed()) LookAfterHangUp(flow);
+  return hung_up() ? owed() && may_be_gone() && !HasReadAll() : Pipelines() || !HasReadAll();
+}
+
+// A client that cancels a call with its reply unread sends a reset, but from another address the network may have too.
+// Refusals make programs cancel other calls, so such fences could raise each other for ever. Hence one that follows a
+// refusal inherits that fence's origin, and none is raised once the origin is older than a fence lasts.
+Instant Trail::JudgeReset() {
+  if (!cancels() || stake_ == Stake::kNothing) return Instant::max();
+  const Instant origin = local_ ? Instant::min() : fences_.OriginOfRefusals(sender_, call_began_at_ - kCancelsWithin);
+  if (origin <= context_.now - Fences::kLength) stake_ = Stake::kNothing;
+  return origin;
 }
 
 // After a long rest, only a reset says that another machine's client has left replies unread.
-void Trail::ForgetWhatPrecededARest(const Flow& flow) {
-  if (visible_) return;
-  if (older_precede_pause_) orders_.written().DropOlder();
-  if (flow.answered && flow.consumed && context_.now - moved_at_ >= kLongestPause && stream_->delivered()) Forget();
+void Trail::ForgetIfRested(const Flow& flow) {
+  if (!local_ && flow.answered && flow.consumed && context_.now - moved_at_ >= kLongestPause && stream_->delivered())
+    orders_.written().Forget();
 }
 
 void Trail::OnEnd(const Flow& flow, End end) {
-  if (image_) Identify();
-  if (end != End::kHandedOn && !hung_up_) RestartFences();
-  if (end != End::kFailed) ForgetWhatPrecededARest(flow);
-  if (end != End::kHandedOn) Fence(wrote_ && MayLackReplies(flow, end));
+  if (end != End::kHandedOn) {
+    ConfirmSeam(flow);
+    if (stalled_ && !hung_up()) fences_.Restart(AsSlowCall(), context_.now);
+    if (end == End::kClosed) ForgetIfRested(flow);
+    const Instant origin = end == End::kFailed ? JudgeReset() : Instant::max();
+    const bool lacks = wrote() && MayLackReplies(flow, end);
+    const bool in_order =
+        end == End::kClosed && hung_up() && flow.answered && flow.consumed && !(owed() && may_be_gone());
+    if (lacks || !in_order) Fence(lacks, origin);
+  }
   WithdrawDoubt();
   watched_.reset();
   stream_ = nullptr;
 }
 
-void Trail::Fence(bool writes) {
-  Remains remains = writes ? Export() : Remains{sender_, opened_at_.time_since_epoch().count(), {}, unfinished_()};
-  if (std::exchange(ended_, true)) remains.unfinished = {};
-  // A script that ends with an empty MULTI, too soon to be told from other programs, must not shut them out.
-  const bool fleeting = hung_up_ && !owed_ && sender_.image == 0 && context_.now - opened_at_ < kStalledAfter;
-  if (fleeting && remains.unfinished.multi_slot == kSlotCount) remains.unfinished.multi_slot.reset();
-  if (fences_.Raise(remains, context_.now, !hung_up_)) context_.runtime.Count("gateway.sender_fenced");
+void Trail::Fence(bool writes, Instant origin) {
+  if (stake_ == Stake::kNothing) return;
+  Remains remains = Export();
+  if (!writes) remains.written.clear();
+  if (std::exchange(stake_, Stake::kWrites) == Stake::kWrites) remains.unfinished = {};
+  if (fences_.Raise(remains, context_.now, !hung_up(), origin)) context_.runtime.Count("gateway.sender_fenced");
 }
 
 Remains Trail::Export() {
-  return {.sender = SenderOfWrites(),
-          .opened_ns = opened_at_.time_since_epoch().count(),
-          .written = orders_.MayHaveWritten(false).List(),
-          .unfinished = unfinished_(),
-          .has_written = has_written_,
-          .pipelines = Pipelines(),
-          .warned = warned_ || (warning_ && !Pipelines()),
-          .write_warned = write_warned_ || (write_warning_ && !Pipelines())};
+  const Knowledge known = std::max(known_, refusal_ && !Pipelines() ? refusal_->in_all : Knowledge::kNothing);
+  const std::string& program = client_.name.empty() ? client_.library : client_.name;
+  Remains remains{.sender = SenderOfWrites(),
+                  .opened_ns = opened_at_.time_since_epoch().count(),
+                  .unfinished = unfinished_(),
+                  .has_written = known >= Knowledge::kHasWritten,
+                  .pipelines = Pipelines(),
+                  .warned = known >= Knowledge::kOfLostWatch,
+                  .write_warned = known >= Knowledge::kOfLostMulti,
+                  .sends_ahead = sends_ahead_,
+                  .name = fmt::format("{} at {}{}{}", client_.permit ? client_.permit->user() : "anybody",
+                                      client_.address.port == 0 ? "the Unix socket" : client_.address.host,
+                                      program.empty() ? "" : " with ", program)};
+  orders_.ExportWritten(remains, /*held=*/false);
+  return remains;
 }
 
 }  // namespace tercet::gateway

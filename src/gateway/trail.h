@@ -5,8 +5,14 @@
 
 namespace tercet::gateway {
 
-// Follows one connection's calls, and fences its sender if it ends badly: with a transaction unfinished, or with a
-// write that may have run while the client may lack the replies of that call.
+// Follows one connection's calls, and when it ends fences only what its library can still repeat or continue:
+//
+//  - the keys of the unfinished call's writes that may have reached a node, if the client may lack a reply of that
+//  call;
+//  - its watch and its open MULTI, unless the client has closed in order with every reply read.
+//
+// A client that has sent QUIT, or that hangs up within 100 ms of its call's start, repeats nothing. It has cancelled
+// the call or died, since no library is assumed to time out so soon and then send again.
 //
 // Between a hang-up and that verdict, the sender's other connections must wait. They do so first for the Lookout, and
 // then for a doubt among the Fences.
@@ -20,6 +26,13 @@ class Trail {
     bool closing = false;  // No more commands will be taken.
   };
   enum class End : uint8_t { kClosed, kFailed, kHandedOn };
+  // What the client has learnt on this connection. Each includes those before it.
+  enum class Knowledge : uint8_t {
+    kNothing,
+    kHasWritten,   // Or has tried to.
+    kOfLostMulti,  // An earlier connection's MULTI is over. It may still trust a watch.
+    kOfLostWatch,
+  };
 
   // `stream` must last until OnEnd.
   Trail(Context& context, SessionId session, const ConnectionState& state, const Stream& stream,
@@ -32,43 +45,35 @@ class Trail {
   Instant opened_at() const { return opened_at_; }
   // Since then the client has been owed a reply.
   Instant call_began_at() const { return call_began_at_; }
-  bool has_written() const { return has_written_; }
-  // The client has hung up, and is not known to read on.
-  bool may_be_gone() const { return hung_up_ && !reads_; }
+  bool may_be_gone() const { return hung_up() && peer_ != Peer::kReadsOn; }
   // It has long waited too, so its library may have sent the rest of its input elsewhere, and that must not run.
   bool deserted() const { return deserted_; }
   // Nothing that it is owed can reach it any more.
-  bool gone() const { return deserted_ && closed_; }
+  bool gone() const { return deserted_ && peer_ == Peer::kClosed; }
   // Whether a client that has hung up has only closed its sending side, as far as can be told.
   bool ReadsOn() const;
   // Whether it is known, after a hang-up, if the client gets its replies.
-  bool settled() const { return !wrote_ || !owed_ || reads_ || closed_ || gave_up_; }
-  // Its socket has just vanished, or its call ended in QUIT, and a reset may yet show that replies were unread.
+  bool settled() const { return !wrote() || peer_ != Peer::kHungUp; }
+  // Its socket has just vanished, and a reset may yet show that replies were unread.
   bool AwaitsReset() const;
   // Whether input must be read though it can't be run, so that its end is seen.
   bool listening() const { return stalled_; }
   // Whether it must wait for that.
   bool Hesitates() const { return context_.now < listens_until_; }
 
+  bool Knows(Knowledge knowledge) const { return known_ >= knowledge; }
+  void Learn(Knowledge knowledge) { known_ = std::max(known_, knowledge); }
+  // The client learns from a refusal only once its call is over, or the refusal is old and has been read.
+  void OnRefused(Knowledge knowledge);
+
+  // At least how many of its replies the client has read.
+  std::optional<uint64_t> RepliesRead() const;
+
   // Returns whether that changes the sender.
   bool SetUser(std::string_view user);
-  // Completes the sender, as far as that can be done. Returns false while it must be called again.
-  bool Identify();
-  // The connection has had `received` bytes. `at_rest` says that all before the latest input are dealt with.
-  void OnInput(uint64_t received, bool at_rest);
-  // A write is `guarded` unless a repeat of it is harmless.
-  void OnWrite(bool guarded) {
-    has_written_ = true;
-    wrote_ |= guarded;
-  }
-  // A write has met a fence. If it is a repeat, it may be repeated again.
-  void OnFenced(Slot slot, bool guarded);
-  // As in Remains. A refusal warns only once its call is over, or it is old and has been read.
-  bool warned() const { return warned_; }
-  void Warn(bool at_once) { (at_once ? warned_ : warning_) = true; }
-  bool write_warned() const { return write_warned_; }
-  void WarnWrite() { write_warning_ = true; }
-  void OnQuit();
+  // The connection has had `received` bytes. The others say how it stood before the latest of those.
+  void OnInput(uint64_t received, bool at_rest, const Flow& flow);
+  void OnQuit() { stake_ = Stake::kNothing; }
   void OnHangUp(const Flow& flow);
   // Call the first after each step, and the second ten times a second.
   void Watch(const Flow& flow);
@@ -77,34 +82,64 @@ class Trail {
   void OnResume(const Flow& flow);
   void OnEnd(const Flow& flow, End end);
   // Call the first before the second, if the connection leaves whole.
-  void ForgetWhatPrecededARest(const Flow& flow);
+  void ForgetIfRested(const Flow& flow);
   Remains Export();
 
  private:
+  // Libraries that buffer a long pipeline write it in pieces of at least this size.
+  static constexpr size_t kLeastPiece = 4 * kKiB;
+
+  enum class Peer : uint8_t {
+    kConnected,
+    kServed,   // It has closed in order, with every reply read.
+    kHungUp,   // It is owed replies, and may have closed only its sending side.
+    kReadsOn,  // That is so.
+    kGaveUp,   // It hung up long after it had sent, though a proxy may still read for it.
+    kClosed,
+  };
+  // What is left to fence.
+  enum class Stake : uint8_t { kNothing, kWrites, kWritesAndTransaction };
+  // What input is that finds the connection at rest.
+  enum class Seam : uint8_t {
+    kNewCall,
+    kNewCallOrLastPiece,  // Of the call before it.
+    kMaybeAnyPiece,
+    kSameCall,
+  };
   struct Refusal {
     Instant at;
-    uint64_t orders = 0;  // Up to its own.
-    bool warning = false;
-    bool write_warning = false;
+    uint64_t orders = 0;                     // Up to its own.
+    Knowledge own = Knowledge::kNothing;     // What it teaches,
+    Knowledge in_all = Knowledge::kNothing;  // and what the later ones do too.
   };
 
+  bool hung_up() const { return peer_ != Peer::kConnected; }
+  bool owed() const { return peer_ > Peer::kServed; }
+  bool wrote() const { return stake_ != Stake::kNothing && !orders_.written().empty(); }
+  bool cancels() const { return context_.now < cancels_until_; }
+  uint64_t Replies() const { return orders_.written_replies().for_client; }
+  bool Pipelines() const { return piece_bytes_ >= kLeastPiece; }
+  Seam FindSeam() const;
+  // Until its input ends with a whole command, the client may be stuck in the middle of a longer call.
+  void ConfirmSeam(const Flow& flow) {
+    if (flow.consumed && seam_ == Seam::kNewCall) orders_.written().DropOlder();
+  }
   std::optional<FarEnd> Look() const;
-  void LookForLostReplies();
   // Both are false where the kernel can't tell.
-  bool HasUnread() const;
-  bool HasReadAll() const;
+  bool HasUnread() const { return !Look().value_or(FarEnd()).has_read_all(); }
+  bool HasReadAll() const { return Look().value_or(FarEnd{.reset = true}).has_read_all(); }
+  // The client has read all the replies that have left.
+  void OnReadAll(const Flow& flow);
+  void LookForLostReplies();
   bool FindsHangUp(bool thoroughly) const;
   void LookAfterHangUp(const Flow& flow);
   bool MayLackReplies(const Flow& flow, End end);
-  bool ResetIsInnocent() const;
-  void NoteRefusalRead();
-  bool Pipelines() const;
-  uint64_t Replies() const { return orders_.written_replies().for_client; }
+  // Returns the origin for its fence.
+  Instant JudgeReset();
   Sender SenderOfWrites() const;
-  void Forget();
-  void Fence(bool writes);
+  void Fence(bool writes, Instant origin = Instant::max());
+  Fences::SlowCall AsSlowCall() const;
   void ProlongFences();
-  void RestartFences();
   void KeepDoubt(bool has_input, uint64_t question);
   void WithdrawDoubt();
 
@@ -117,51 +152,39 @@ class Trail {
   Orders& orders_;
   Function<Unfinished()> unfinished_;
   Sender sender_;
-  std::optional<std::shared_ptr<const FoundImage>> image_;
   const Instant opened_at_;
   std::shared_ptr<void> watched_;  // By the Lookout, until a hang-up shows among the fences.
   Fences::Fence* doubt_ = nullptr;
   uint64_t doubted_orders_ = 0;
-  std::optional<Refusal> refusal_;  // The first that NoteRefusalRead has yet to count.
+
+  Peer peer_ = Peer::kConnected;
+  Stake stake_ = Stake::kWritesAndTransaction;
+  Seam seam_ = Seam::kSameCall;  // The last.
+  Knowledge known_;
+  std::optional<Refusal> refusal_;  // The first that the client has yet to learn from.
 
   uint64_t received_ = 0;
-  uint64_t call_offset_ = 0;
-  uint64_t call_orders_ = 0;  // Those before it.
+  uint64_t piece_bytes_;  // Since the last rest.
   uint64_t replies_ = 0;
   uint64_t replies_at_hang_up_ = 0;
   std::optional<uint64_t> replies_while_reading_;  // After that.
   Instant call_began_at_;
-  Instant moved_at_;  // A call began, or a reply left.
+  Instant cancels_until_;
+  Instant old_input_until_;  // What is read until then may have waited for long.
+  Instant moved_at_;         // A call began, or a reply left.
   Instant aged_at_;
   Instant input_at_;
   Instant prolonged_at_;
   Instant hung_up_at_;
   Instant listens_until_;
   Instant sounded_at_;
-  size_t undelivered_ = 0;  // As it was then.
-  bool has_written_;
-  bool warned_;
-  bool warning_ = false;
-  bool write_warned_;
-  bool write_warning_ = false;
-  bool pipelined_;                // At the gateway before this one.
-  bool wrote_ = false;            // It has lately sent a guarded write.
-  bool many_users_ = false;       // Those were not all of one user.
-  bool fenced_ = false;           // In this call.
-  std::optional<bool> read_all_;  // As it was found soon after the last reply.
-  bool stalled_ = false;          // It has waited long enough to give up.
-  bool visible_ = false;          // The kernel has described its socket.
-  bool cut_off_ = false;  // Its machine has stopped acknowledging replies, so a hang-up would not arrive either.
-  bool older_precede_pause_ = false;  // Of the slots that it has written.
-  bool quit_ = false;
-  bool hung_up_ = false;
-  bool owed_ = false;  // When it hung up.
-  bool reads_ = false;
-  bool acknowledges_ = false;
-  bool gave_up_ = false;  // Though a proxy may still read for it.
-  bool closed_ = false;
+  size_t undelivered_ = 0;   // As it was then.
+  bool local_ = false;       // The kernel describes the client's socket.
+  bool sends_ahead_;         // As in Remains.
+  bool many_users_ = false;  // The written keys are not all of one user.
+  bool stalled_ = false;     // It has waited long enough to give up.
+  bool cut_off_ = false;     // Its machine has stopped acknowledging replies, so a hang-up would not arrive either.
   bool deserted_ = false;
-  bool ended_ = false;  // Its unfinished transaction has been fenced.
 };
 
 }  // namespace tercet::gateway

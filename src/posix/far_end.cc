@@ -85,9 +85,7 @@ std::optional<FarEnd> Describe(const Address& own, const Address& other, uint64_
   const uint64_t group = reply.body.Attribute(INET_DIAG_CGROUP_ID);
   return FarEnd{.program = owned ? Hash(std::to_string(seen.idiag_uid), group) | 1 : 0,
                 .reads = owned && (reply.body.Attribute(INET_DIAG_SHUTDOWN) & kReceivesNoMore) == 0,
-                .unread = seen.idiag_rqueue + undelivered,
-                .user = seen.idiag_uid,
-                .inode = seen.idiag_inode};
+                .unread = seen.idiag_rqueue + undelivered};
 }
 
 }  // namespace

@@ -389,12 +389,23 @@ TEST(Checker, AGatewayFencesOnlyAfterAClientWentWithoutAReply) {
                Set(19'000, 19'001, "b").Refused("FENCED")},
               options);
   Operation elsewhere = Set(3, 4, "b").Refused("FENCED");
-  elsewhere.keys = {"other"};
-  EXPECT_FALSE(Check({lost, elsewhere}, options).ok());
+  for (const char* key : {"other", "{k}other"}) {
+    elsewhere.keys = {key};
+    EXPECT_FALSE(Check({lost, elsewhere}, options).ok());
+  }
   const Op told = Set(1, 10'002, "a").Sent(1).Refused("UNCERTAIN").Uncertain();
   const Op fenced = Set(10'005, 10'006, "b").Refused("FENCED");
   ExpectRight({told, fenced}, options);
   EXPECT_FALSE(Check({told, Get(10'003, 10'004, "a").Sent(2), fenced}, options).ok());
+}
+
+TEST(Checker, AFencedWriteBarsItsConnectionAndSlotForAMoment) {
+  const Op lost = Set(1, 2, "a").Refused("ABANDONED").Uncertain();
+  const Op fenced = Set(3, 5, "b").Sent(1).Refused("FENCED");
+  const Options options{.gateway_deadline = 10s};
+  ExpectRight({lost, fenced, MSet(4, 6, {"{k}other"}, "c").Sent(2).Refused("FENCED")}, options);
+  EXPECT_FALSE(Check({lost, fenced, MSet(4, 6, {"{k}other"}, "c").Sent(2)}, options).ok());
+  EXPECT_FALSE(Check({lost, fenced, MSet(3000, 3001, {"{k}other"}, "c").Sent(2).Refused("FENCED")}, options).ok());
 }
 
 TEST(Checker, OnlyARemoteClientsFenceCoversWhatItWroteBeforeALongPause) {

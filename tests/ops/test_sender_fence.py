@@ -46,13 +46,16 @@ def hang_up_on_reply(client, command):
 
 @WAYS
 def test_a_repeat_is_refused_though_it_races_the_hang_up_to_another_thread(gateway, way):
-    pooled = connect(gateway, way)
-    for number in range(200):
-        key, first = f"race-{way}-{number}", connect(gateway, way)
+    pooled, firsts = connect(gateway, way), [connect(gateway, way) for _ in range(200)]
+    for number, first in enumerate(firsts):
         assert first.ask("CLIENT SETINFO LIB-NAME hasty") == "+OK"
-        first.send(f"INCR {key}\r\n")
+        first.send(f"INCR race-{way}-{number}\r\n")
+        first.socket.recv(1, socket.MSG_PEEK)
+    time.sleep(0.15)  # A client that hangs up sooner has not timed out.
+    for number, first in enumerate(firsts):
+        key = f"race-{way}-{number}"
         if number % 4 < 2:
-            first.socket.recv(1, socket.MSG_PEEK)
+            first.send(f"INCR {key}-next\r\n" if number % 4 else "PING\r\n")
         if number % 3 == 0:
             first.socket.shutdown(socket.SHUT_RDWR)
         first.close()
@@ -61,7 +64,7 @@ def test_a_repeat_is_refused_though_it_races_the_hang_up_to_another_thread(gatew
 
 
 @WAYS
-@pytest.mark.parametrize("end", ["close", "half close", "reset", "quit"])
+@pytest.mark.parametrize("end", ["close", "half close", "reset", "nameless reset", "quit"])
 def test_a_client_that_reads_its_replies_is_not_fenced(gateway, way, end):
     for count in range(1, 21):
         client = connect(gateway, way)
@@ -71,6 +74,7 @@ def test_a_client_that_reads_its_replies_is_not_fenced(gateway, way, end):
         assert client.line() == f":{count}"
         if end == "reset":  # As Jedis closes.
             assert client.ask("CLIENT SETINFO LIB-NAME jedis") == "+OK"
+        if end.endswith("reset"):
             client.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
         if end == "quit":
             client.send("QUIT\r\n")
@@ -78,13 +82,60 @@ def test_a_client_that_reads_its_replies_is_not_fenced(gateway, way, end):
 
 
 @WAYS
-def test_a_pipeline_that_ends_in_quit_is_fenced_only_if_its_replies_are_left_unread(gateway, way):
-    client = connect(gateway, way)
-    client.send(f"INCR quit-{way}\r\nQUIT\r\n")
-    assert client.input.read() == b":1\r\n+OK\r\n"
+def test_a_client_that_has_sent_quit_is_not_fenced(gateway, way):
     hang_up_on_reply(connect(gateway, way), f"INCR quit-{way}\r\nQUIT")
-    repeat = connect(gateway, way)
-    assert repeat.ask(f"INCR quit-{way}").startswith("-UNCERTAIN") and repeat.ask(f"GET quit-{way}") == "2"
+    assert connect(gateway, way).ask(f"INCR quit-{way}") == ":2"
+
+
+@WAYS
+def test_a_client_that_cancels_its_call_is_not_fenced(gateway, way):
+    """On a busy machine the gateway may see a hang-up too late, and must then take it for a timeout."""
+    def is_fenced(key):
+        client = connect(gateway, way)
+        assert client.ask("PING") == "+PONG"
+        client.send(f"INCR {key}\r\n")
+        client.socket.recv(1, socket.MSG_PEEK)
+        client.close()
+        return connect(gateway, way).ask(f"INCR {key}") != ":2"
+
+    assert sum(is_fenced(f"cancelled-{way}-{number}") for number in range(40)) < 10
+
+
+@WAYS
+def test_only_the_keys_of_the_unfinished_call_are_fenced(gateway, way):
+    client, tag = connect(gateway, way), f"{{only-{way}}}"
+    assert client.ask(f"INCR {tag}earlier") == ":1"
+    time.sleep(0.5)
+    hang_up_on_reply(client, f"INCR {tag}last")
+    replies = [connect(gateway, way).ask(f"INCR {tag}{key}")[:10] for key in ("earlier", "other", "last")]
+    assert replies == [":2", ":1", "-UNCERTAIN"]
+
+
+@WAYS
+def test_pieces_that_were_answered_before_the_next_came_belong_to_the_call(gateway, way):
+    """The client reads only once it has written all, and then gives up in the middle of a command."""
+    client, keys = connect(gateway, way), [f"piece-{way}-{number}" for number in range(4)]
+    for key in keys:
+        client.send(f"INCR {key}\r\n")
+        time.sleep(0.3)
+    client.send("GET ")
+    assert [client.line() for _ in keys] == [":1"] * len(keys)
+    time.sleep(0.3)
+    client.close()
+    assert {connect(gateway, way).ask(f"INCR {key}")[:10] for key in keys} == {"-UNCERTAIN"}
+
+
+def test_status_and_the_metrics_name_the_sender_whose_writes_are_fenced(tmp_path):
+    with Cluster(tmp_path / "cluster", **SHAPE) as cluster:
+        client, sender = Client((cluster.host, cluster.port)), "default at 127.0.0.1 with billing"
+        assert client.ask("CLIENT SETNAME billing") == "+OK"
+        hang_up_on_reply(client, "INCR n")
+        assert Client((cluster.host, cluster.port)).ask("INCR n").startswith("-UNCERTAIN")
+        wait_until(lambda: cluster.metrics("gateway-1")["tercet_gateway_fenced_writes_total"] == 1)
+        assert cluster.metrics("gateway-1")[f'tercet_gateway_fences{{sender="{sender}"}}'] == 1
+        cluster.wait_status(lambda status: any(each["trouble"].endswith(sender) for each in status["gateways"]))
+        cluster.wait_status(lambda status: [each["trouble"] for each in status["gateways"]] == [""])
+        assert cluster.metrics("gateway-1")["tercet_gateway_fenced_senders"] == 0
 
 
 @pytest.mark.parametrize("pooled", [False, True])
@@ -122,24 +173,6 @@ def test_a_proxy_that_reads_on_does_not_hide_that_its_client_gave_up(gateway):
         for name in reversed(frozen):
             cluster.resume(name)
     assert repeat.line().startswith("-UNCERTAIN") and repeat.ask("GET proxied") in "01"
-
-
-def test_another_program_of_the_same_user_is_spared_over_tcp(gateway):
-    client = connect(gateway)
-    assert client.ask("PING") == "+PONG"
-    time.sleep(2)  # The gateway looks for its process meanwhile.
-    hang_up_on_reply(client, "INCR common")
-    host, port = gateway.address
-    assert subprocess.check_output(["redis-cli", "-h", host, "-p", str(port), "INCR", "common"]) == b"2\n"
-    assert connect(gateway).ask("INCR common").startswith("-UNCERTAIN")
-
-
-def test_a_child_that_inherits_a_socket_does_not_pass_for_its_sender(gateway):
-    client = connect(gateway)
-    with subprocess.Popen(["sleep", "2"], pass_fds=[client.socket.fileno()]):
-        assert client.ask("PING") == "+PONG"  # The gateway looks for its process while the child lives.
-    hang_up_on_reply(client, "INCR inherited")
-    assert connect(gateway).ask("INCR inherited").startswith("-UNCERTAIN")
 
 
 def test_a_crowd_that_hangs_up_and_reads_nothing_stops_no_write(gateway):

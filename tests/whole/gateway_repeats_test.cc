@@ -9,8 +9,15 @@ namespace {
 
 using testing::Each;
 using testing::ElementsAre;
+using testing::HasSubstr;
 using testing::StartsWith;
 using Pipeline = std::vector<probe::Command>;
+
+// After a refusal, the gateway must see that it has been read before it runs another write of that slot.
+constexpr Duration kRest = 100ms;
+
+// With it, what a client has sent is large enough to be a piece of a longer pipeline.
+const probe::Command kFiller = {"ECHO", std::string(5 * kKiB, 'v')};
 
 class GatewayRepeats : public GatewayScript {
  protected:
@@ -130,10 +137,10 @@ TEST_F(GatewayRepeats, ARepeatThatStallsTooIsKnownTheThirdTime) {
 }
 
 TEST_F(GatewayRepeats, ARepeatThatStallsBeforeItsFirstWriteIsKnownTheThirdTime) {
-  const Pipeline pipeline = {{"RANGE", "a", "b"}, {"INCR", healthy}, {"RANGE", "a", "b"}, {"GET", held}};
+  const Pipeline pipeline = {{"RANGE", "a", "b"}, {"INCR", healthy}, {"RANGE", "a", "b"}, {"GET", held}, kFiller};
   Send(app, pipeline);
   ASSERT_THAT(Replies(app, 2), ElementsAre(StartsWith("-CLUSTERDOWN"), ":1"));
-  app.Send(pipeline.back());
+  app.Send({"GET", held});
   world.RunFor(1s);
   app.Close();
   Send(other, pipeline);
@@ -166,7 +173,7 @@ TEST_F(GatewayRepeats, AClientThatHasPausedIsNoLongerRepeating) {
 }
 
 TEST_F(GatewayRepeats, NorIsAPipelineThatWasAnsweredLongBeforeAPieceOfTheStalledOne) {
-  const probe::Command large = {"SET", healthy, std::string(3 * kKiB, 'v')};
+  const probe::Command large = {"SET", healthy, std::string(5 * kKiB, 'v')};
   ASSERT_EQ(app.Call(large), "OK");
   world.RunFor(6s);
   GiveUpOn({{"INCR", held}, {"GET", healthy}});
@@ -180,6 +187,63 @@ TEST_F(GatewayRepeats, ARepeatMayHaveOtherBytesAndComeMoreThanOnce) {
   EXPECT_EQ(other.Call({"GET", healthy}), "2");
 }
 
+TEST_F(GatewayRepeats, OnlyTheKeysOfTheUnfinishedCallAreFenced) {
+  ASSERT_EQ(app.Call({"INCR", healthy + "earlier"}), ":1");
+  GiveUpOn({{"MSET", healthy + "a", "1", healthy + "b", "1"}, {"GET", healthy + "read"}, {"GET", held}});
+  EXPECT_EQ(other.Call({"INCR", healthy + "earlier"}), ":2");
+  EXPECT_EQ(other.Call({"INCR", healthy + "read"}), ":1");
+  EXPECT_THAT(other.Call({"DEL", healthy + "c", healthy + "b"}), StartsWith("-UNCERTAIN"));
+}
+
+TEST_F(GatewayRepeats, ACallThatOnlyReadFencesNothing) {
+  ASSERT_EQ(app.Call({"INCR", healthy}), ":1");
+  GiveUpOn({{"GET", held}});
+  EXPECT_EQ(other.Call({"INCR", healthy}), ":2");
+}
+
+TEST_F(GatewayRepeats, TheSlotsAreFencedOfKeysThatAreTooManyToKeep) {
+  Pipeline pipeline;
+  for (size_t i = 0; i <= gateway::kMostKeys; ++i) pipeline.push_back({"INCR", healthy + std::to_string(i)});
+  pipeline.push_back({"GET", held});
+  GiveUpOn(pipeline);
+  pipeline.pop_back();
+  for (const probe::Command& command : {pipeline.front(), pipeline.back()})
+    EXPECT_THAT(PlainClient(cluster, gateway).Call(command), HasSubstr("may be a repeat"));
+}
+
+TEST_F(GatewayRepeats, AClientThatCancelsItsCallOrQuitsIsNotFenced) {
+  Send(app, {{"INCR", healthy}, {"GET", held}});
+  world.RunFor(60ms);
+  app.Close();
+  EXPECT_EQ(other.Call({"INCR", healthy}), ":2");
+  Send(other, {{"INCR", healthy}, {"GET", held}, {"QUIT"}});
+  world.RunFor(1s);
+  other.Close();
+  EXPECT_EQ(PlainClient(cluster, gateway).Call({"INCR", healthy}), ":4");
+}
+
+TEST_F(GatewayRepeats, AClientThatHangsUpJustTooLateToHaveCancelledIsFenced) {
+  Send(app, {{"INCR", healthy}, {"GET", held}});
+  world.RunFor(110ms);
+  app.Close();
+  EXPECT_THAT(other.Call({"INCR", healthy}), StartsWith("-UNCERTAIN"));
+}
+
+TEST_F(GatewayRepeats, OfALibraryThatSharesItsConnectionOnlyTheUnansweredCommandsAreFenced) {
+  ASSERT_EQ(app.Call({"CLIENT", "SETINFO", "LIB-NAME", "ioredis"}), "OK");
+  GiveUpOn({{"INCR", healthy + "answered"}, {"GET", held}, {"INCR", healthy}});
+  EXPECT_EQ(other.Call({"INCR", healthy + "answered"}), ":2");
+  EXPECT_THAT(other.Call({"INCR", healthy}), StartsWith("-UNCERTAIN"));
+}
+
+TEST_F(GatewayRepeats, NoWriteOfItsSlotPassesAFencedOne) {
+  GiveUpOn({{"INCR", healthy}, {"GET", held}});
+  Send(other, {{"INCR", healthy}, {"SET", healthy + "mark", "1", "IFNEWER", "1"}, {"GET", healthy + "mark"}});
+  EXPECT_THAT(Replies(other, 3), ElementsAre(StartsWith("-UNCERTAIN"), HasSubstr("behind a fenced write"), "(nil)"));
+  world.RunFor(kRest);
+  EXPECT_EQ(other.Call({"SET", healthy + "mark", "1"}), "OK");
+}
+
 TEST_F(GatewayRepeats, OtherSlotsAndVersionedWritesPassTheFence) {
   GiveUpOn({{"INCR", healthy}, {"INCR", held}});
   EXPECT_EQ(other.Call({"SET", healthy + "v", "1", "EX", "100", "IFNEWER", "7"}), "OK");
@@ -191,12 +255,14 @@ TEST_F(GatewayRepeats, OtherSlotsAndVersionedWritesPassTheFence) {
 }
 
 TEST_F(GatewayRepeats, TheFenceCoversWhatWasWrittenBeforeARestartAndOutlastsAnother) {
-  ASSERT_EQ(app.Call({"INCR", healthy}), ":1");
+  Send(app, {{"INCR", healthy}, kFiller});
+  ASSERT_EQ(Replies(app, 2).front(), ":1");
   gateway.Restart();
   world.RunFor(500ms);
   GiveUpOn({{"INCR", held}});
   world.RunFor(1s);
   gateway.Restart();
+  EXPECT_EQ(other.Call({"INCR", healthy + "other"}), ":1");
   EXPECT_THAT(other.Call({"INCR", healthy}), StartsWith("-UNCERTAIN"));
 }
 
@@ -229,17 +295,103 @@ TEST_F(GatewayRepeats, NorIsTheSamePipelineWhileTheFirstIsStillAwaited) {
 
 class GatewayLosesAConnection : public GatewayScript {
  protected:
-  static std::string Transact(PlainClient& client) {
+  std::string Transact(PlainClient& client, const std::string& key = "{k}") {
+    world.RunFor(kRest);
     client.Call({"MULTI"});
-    client.Call({"SET", "{k}", "mine"});
+    client.Call({"SET", key, "mine"});
     return client.Call({"EXEC"});
   }
-  void Lose(const Pipeline& commands) {
-    for (const probe::Command& command : commands) app.Call(command);
-    app.Close();
+  // The client times out in the middle of its next command.
+  void Lose(PlainClient& client, const Pipeline& commands) {
+    for (const probe::Command& command : commands) client.Call(command);
+    client.stream().Write("*1\r\n");
+    world.RunFor(500ms);
+    client.Close();
     world.RunFor(10ms);
   }
+  void Lose(const Pipeline& commands) { Lose(app, commands); }
+  void LoseAnother(const Pipeline& commands) {
+    PlainClient client(cluster, gateway);
+    Lose(client, commands);
+  }
+  // Its replies are unread when the connection is reset.
+  void Reset(Runtime& from, sim::Host& host, const Pipeline& call, Duration after) {
+    PlainClient client(cluster, from, gateway.address());
+    client.stream().PauseInput(true);
+    for (const probe::Command& command : call) client.Send(command);
+    world.RunFor(after);
+    world.ResetConnections(host, gateway.host());
+    world.RunFor(1ms);
+  }
 };
+
+TEST_F(GatewayLosesAConnection, RefusedWritesNeverRenewAFence) {
+  sim::Host& remote = world.AddHost("remote");
+  Runtime& runtime = remote.Boot();
+  for (const Instant end = world.Now() + 11s; world.Now() < end;) Reset(runtime, remote, {{"INCR", "n"}}, 300ms);
+  EXPECT_LE(std::stoi(app.Call({"GET", "n"})), 2);
+  EXPECT_EQ(gateway.counter("gateway.sender_fenced"), 2) << "the second write that ran came after the first fence";
+}
+
+// Each request raises two counters, and is cancelled with a reset as soon as one of them is refused.
+TEST_F(GatewayLosesAConnection, CancellationsThatRefusalsCauseDoNotKeepFencesAlive) {
+  sim::Host& remote = world.AddHost("remote");
+  Runtime& runtime = remote.Boot();
+  Reset(runtime, remote, {{"INCR", "a"}}, 20ms);
+  world.RunFor(5s);
+  const auto served = [&] {
+    PlainClient a(cluster, runtime, gateway.address());
+    PlainClient b(cluster, runtime, gateway.address());
+    a.Send({"INCR", "a"});
+    b.Send({"INCR", "b"});
+    const bool both = a.Next().starts_with(":") & b.Next().starts_with(":");
+    if (!both) world.ResetConnections(remote, gateway.host());
+    world.RunFor(50ms);
+    return both;
+  };
+  ASSERT_FALSE(served());
+  for (const Instant end = world.Now() + 20s; !served();) ASSERT_LT(world.Now(), end);
+}
+
+TEST_F(GatewayLosesAConnection, CallsThatTimeOutWithNoOutageKeepAFenceForAMinuteAtMost) {
+  gateway::Fences& fences = *gateway.shared().fences;
+  fences.Raise({.written = {SlotOf("n")}}, gateway.runtime().Now());
+  for (int second = 0; second < 62; ++second, world.RunFor(1s)) {
+    fences.Restart({.began = gateway.runtime().Now()}, gateway.runtime().Now());
+    if (second != 50) continue;
+    ASSERT_THAT(app.Call({"INCR", "n"}), StartsWith("-UNCERTAIN"));
+  }
+  EXPECT_EQ(app.Call({"INCR", "n"}), ":1");
+}
+
+TEST_F(GatewayLosesAConnection, AnOrderlyCloseFencesNeitherAWatchNorAMulti) {
+  ASSERT_EQ(app.Call({"WATCH", "{k}"}), "OK");
+  ASSERT_EQ(app.Call({"MULTI"}), "OK");
+  world.RunFor(1s);
+  app.Close();
+  world.RunFor(10ms);
+  PlainClient next(cluster, gateway);
+  EXPECT_EQ(Transact(next), "[OK]");
+}
+
+TEST_F(GatewayLosesAConnection, ALostWatchRefusesOnlyTransactionsThatNameItsKey) {
+  Lose({{"WATCH", "{k}"}});
+  PlainClient next(cluster, gateway);
+  EXPECT_EQ(Transact(next, "{k}other"), "[OK]");
+  next.Call({"MULTI"});
+  EXPECT_EQ(next.Call({"EXEC"}), "[]");
+  EXPECT_THAT(Transact(next), StartsWith("-UNCERTAIN"));
+}
+
+TEST_F(GatewayLosesAConnection, AfterACrashTheRestOfAMultiDoesNotRunHoweverLateItsLibraryConnectsAgain) {
+  app.Call({"MULTI"});
+  ASSERT_EQ(app.Call({"INCR", "{k}a"}), "QUEUED");
+  gateway.shared().fences->OnCrash(gateway.runtime().Now());
+  world.RunFor(90s);
+  EXPECT_EQ(PlainClient(cluster, gateway).Call({"INCR", "elsewhere"}), ":1");
+  EXPECT_THAT(PlainClient(cluster, gateway).Call({"INCR", "{k}b"}), StartsWith("-UNCERTAIN"));
+  EXPECT_EQ(PlainClient(cluster, gateway).Call({"INCR", "{k}b"}), ":1");
+}
 
 TEST_F(GatewayLosesAConnection, AClientThatHadItsRepliesIsNotFenced) {
   for (int i = 1; i <= 20; ++i) ASSERT_EQ(PlainClient(cluster, gateway).Call({"INCR", "n"}), ":" + std::to_string(i));
@@ -374,6 +526,7 @@ TEST_F(GatewayLosesAConnection, AfterACrashTheRestOfATransactionDoesNotRunAloneT
   ASSERT_THAT(told.Call({"INCR", "n"}), StartsWith("-UNCERTAIN"));
   world.RunFor(90s);
   EXPECT_THAT(next.Call({"INCRBY", "{k}to", "5"}), StartsWith("-UNCERTAIN"));
+  world.RunFor(kRest);
   EXPECT_EQ(next.Call({"INCRBY", "{k}to", "5"}), ":5");
   EXPECT_THAT(Transact(next), StartsWith("-UNCERTAIN"));
   EXPECT_EQ(told.Call({"INCR", "n"}), ":1");
@@ -423,7 +576,7 @@ TEST_F(GatewayLosesAConnection, AWatchThatWasCutOffIsMissedOnceHoweverLateItsLib
 }
 
 TEST_F(GatewayLosesAConnection, ARefusedPlainWriteTellsOfALostMultiAndNotOfALostWatch) {
-  ASSERT_EQ(PlainClient(cluster, gateway).Call({"WATCH", "{k}"}), "OK");
+  LoseAnother({{"WATCH", "{k}"}});
   Lose({{"MULTI"}, {"INCR", "heartbeat"}});
   PlainClient next(cluster, gateway);
   ASSERT_THAT(next.Call({"INCR", "heartbeat"}), StartsWith("-UNCERTAIN"));
@@ -443,7 +596,7 @@ TEST_F(GatewayLosesAConnection, AWatchThatItsClientLeftCostsLaterConnectionsNoth
 }
 
 TEST_F(GatewayLosesAConnection, ATransactionThatOnlyReadsIsRefusedForALostWatchAndNothingElse) {
-  ASSERT_EQ(PlainClient(cluster, gateway).Call({"WATCH", "watched"}), "OK");
+  LoseAnother({{"WATCH", "watched"}});
   Lose({{"MULTI"}, {"INCR", "queued"}});
   gateway.shared().fences->refuse_writes_until = gateway.runtime().Now() + 10s;
   PlainClient next(cluster, gateway);
@@ -478,6 +631,7 @@ TEST_F(GatewayLosesAConnection, ARepeatDoesNotRunWhileTheFirstReplyIsLostOnTheWa
   EXPECT_EQ(app.Call({"INCR", "elsewhere"}), ":1");
   EXPECT_THAT(app.Call({"INCR", "n"}), StartsWith("-UNCERTAIN"));
   world.HealAll();
+  world.RunFor(kRest);
   EXPECT_EQ(app.Call({"INCR", "n"}), ":2");
 }
 
@@ -492,35 +646,6 @@ TEST_F(GatewayLosesAConnection, AThreadThatIsSlowToLookAtAStalledClientOnlyDelay
   EXPECT_EQ(app.Next(), ":1");
 }
 
-TEST_F(GatewayLosesAConnection, ATransactionWithNoKeyIsRefusedOnceAndHidesNoLostWatch) {
-  Lose({{"WATCH", "{k}"}});
-  PlainClient empty(cluster, gateway);
-  PlainClient pinging(cluster, gateway);
-  world.RunFor(20s);
-  for (const bool first : {true, false}) {
-    empty.Call({"MULTI"});
-    EXPECT_THAT(empty.Call({"EXEC"}), StartsWith(first ? "-UNCERTAIN" : "[]"));
-    pinging.Call({"MULTI"});
-    pinging.Call({"PING"});
-    EXPECT_THAT(pinging.Call({"EXEC"}), StartsWith(first ? "-UNCERTAIN" : "[PONG]"));
-  }
-  EXPECT_THAT(Transact(pinging), StartsWith("-UNCERTAIN"));
-}
-
-TEST_F(GatewayLosesAConnection, AWatchThatWasCutOffCostsOneLateTransactionWithNoKey) {
-  const std::string id = app.Call({"CLIENT", "ID"}).substr(1);
-  app.Call({"WATCH", "{k}"});
-  ASSERT_EQ(PlainClient(cluster, gateway).Call({"CLIENT", "KILL", "ID", id}), ":1");
-  world.RunFor(20s);
-  for (const char* expected : {"-UNCERTAIN", "[]", "[]"}) {
-    PlainClient late(cluster, gateway);
-    late.Call({"MULTI"});
-    EXPECT_THAT(late.Call({"EXEC"}), StartsWith(expected));
-  }
-  PlainClient with_keys(cluster, gateway);
-  EXPECT_THAT(Transact(with_keys), StartsWith("-UNCERTAIN"));
-}
-
 TEST_F(GatewayLosesAConnection, TheRestOfAMultiThatWasCutOffDoesNotRunHoweverLateItsLibraryConnectsAgain) {
   const std::string id = app.Call({"CLIENT", "ID"}).substr(1);
   app.Call({"MULTI"});
@@ -531,6 +656,7 @@ TEST_F(GatewayLosesAConnection, TheRestOfAMultiThatWasCutOffDoesNotRunHoweverLat
   EXPECT_EQ(next.Call({"INCR", "elsewhere"}), ":1");
   next.stream().Write("INCR {k}b\r\nINCR {k}c\r\n");
   for (int i = 0; i < 2; ++i) EXPECT_THAT(next.Next(), StartsWith("-UNCERTAIN"));
+  world.RunFor(kRest);
   EXPECT_EQ(next.Call({"INCR", "{k}b"}), ":1");
   EXPECT_EQ(PlainClient(cluster, gateway).Call({"INCR", "{k}c"}), ":1");
 }
@@ -540,16 +666,15 @@ TEST_F(GatewayLosesAConnection, NorWithOnlyAPartOfIt) {
   PlainClient next(cluster, gateway);
   ASSERT_EQ(next.Call({"INCR", "heartbeat"}), ":1");
   ASSERT_EQ(next.Call({"WATCH", "{k}b"}), "OK");
-  EXPECT_EQ(Transact(next), "(nil)");
+  EXPECT_EQ(Transact(next, "{k}a"), "(nil)");
   PlainClient anew(cluster, gateway);
   ASSERT_EQ(anew.Call({"WATCH", "{k}a"}), "OK");
-  EXPECT_EQ(Transact(anew), "[OK]");
+  EXPECT_EQ(Transact(anew, "{k}a"), "[OK]");
 }
 
 TEST_F(GatewayLosesAConnection, AnOlderConnectionCanNotBeItsSequel) {
   ASSERT_EQ(app.Call({"PING"}), "PONG");
-  ASSERT_EQ(PlainClient(cluster, gateway).Call({"WATCH", "{k}"}), "OK");
-  world.RunFor(10ms);
+  LoseAnother({{"WATCH", "{k}"}});
   EXPECT_EQ(Transact(app), "[OK]");
 }
 
@@ -565,6 +690,7 @@ TEST_F(GatewayLosesAConnection, APipelineThatAnOperatorCutsIsNotRunAgain) {
   const std::string id = app.Call({"CLIENT", "ID"}).substr(1);
   PlainClient other(cluster, gateway);
   app.Send({"INCR", "n"});
+  app.Send(kFiller);
   world.RunFor(100ms);
   ASSERT_EQ(other.Call({"CLIENT", "KILL", "ID", id}), ":1");
   app.Send({"INCR", "n"});

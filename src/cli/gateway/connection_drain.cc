@@ -20,7 +20,7 @@ void ConnectionDrain::Add(std::unique_ptr<Stream> stream, gateway::Remains remai
   Guest& guest = guests_.emplace_back();
   guest.drain = this;
   guest.remains = std::move(remains);
-  guest.watch.emplace(fences_).Set(guest.remains.unfinished.watched_slot);
+  guest.open.emplace(fences_).Set(guest.remains.unfinished.watched_slot, guest.remains.unfinished.multi_slot);
   guest.stay_until = runtime_.Now() + kStay;
   guest.stream = std::move(stream);
   guest.stream->SetHandler(&guest);
@@ -57,7 +57,7 @@ bool ConnectionDrain::Guest::HasFinished() const {
 void ConnectionDrain::Guest::End() {
   if (!remains.written.empty() && HasFinished()) remains.written.clear();
   drain->fences_->Raise(remains, drain->runtime_.Now(), /*cut_off=*/true);
-  watch.reset();
+  open.reset();
   stream.reset();
 }
 

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "gateway/fences.h"
-#include "gateway/open_watch.h"
+#include "gateway/open_transaction.h"
 #include "resp/protocol/parser.h"
 #include "runtime/schedule.h"
 
@@ -35,7 +35,7 @@ class ConnectionDrain {
     std::unique_ptr<Stream> stream;
     resp::Parser parser;
     gateway::Remains remains;
-    std::optional<gateway::OpenWatch> watch;  // Until its fence is raised.
+    std::optional<gateway::OpenTransaction> open;  // Until its fence is raised.
     bool hung_up = false;
     size_t refusal_bytes = 0;
     int quiet_sweeps = 0;  // Since its last input.

@@ -47,6 +47,13 @@ HttpResponse MetricsOf(const Figures& figures, const resp::CommandStats& command
         health.request_bytes + health.reply_bytes);
   gauge("tercet_gateway_detours", "Nodes that it reaches only by way of another.", health.detours.size());
   gauge("tercet_gateway_unreached_nodes", "Nodes that are up, and that it can't reach.", health.unreached.size());
+  counter("tercet_gateway_fenced_writes_total", "Writes refused because their sender had lost a connection.",
+          "gateway.repeat_refused");
+  gauge("tercet_gateway_fenced_senders", "Senders against which a fence stands.", figures.fenced.size());
+  for (const auto& [sender, tally] : figures.fenced) {
+    metrics.Gauge("tercet_gateway_fences", "Fences that stand against this sender.", static_cast<double>(tally.fences),
+                  {{"sender", sender}});
+  }
   metrics.Commands(commands.Read());
   metrics.Versions(ThisBuild(), 0);
   metrics.Certificates(figures.certificates);
@@ -97,7 +104,12 @@ std::string Figures::Trouble() const {
   if (!health.trouble.empty()) return health.trouble;
   if (refusing_writes) return "it refuses writes for a few seconds, since its last process crashed";
   if (!health.detours.empty()) return fmt::format("it reaches {} only by way of another node", Some(health.detours));
-  return health.unreached.empty() ? "" : fmt::format("it can't reach {}", Some(health.unreached));
+  if (!health.unreached.empty()) return fmt::format("it can't reach {}", Some(health.unreached));
+  std::vector<std::string> refused;
+  for (const auto& [sender, tally] : fenced) {
+    if (tally.refused_at != Instant()) refused.push_back(sender);
+  }
+  return refused.empty() ? "" : fmt::format("it fences writes that may be repeats, of {}", Some(refused));
 }
 
 HttpResponse Figures::Page(std::string_view path, const resp::CommandStats& commands) const {

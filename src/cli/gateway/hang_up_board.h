@@ -27,8 +27,7 @@ class HangUpBoard {
   Result<> Join(const posix::Fd& shown);
   // Call it several times a second.
   void AcceptInvitations();
-  // The other processes that are ready.
-  std::vector<uint64_t> Others();
+  bool AnotherIsReady();
 
  private:
   std::string SocketPath(uint64_t process) const;

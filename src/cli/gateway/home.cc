@@ -34,6 +34,15 @@ constexpr std::string_view kNamespaceWord = "-in-";
 // A part of a marker's name. Those of release 0.5.0 lack it.
 std::string OwnNamespace() { return fmt::format("{}{}-", kNamespaceWord, posix::NamespaceOf("pid")); }
 
+template <class T>
+Result<std::shared_ptr<T>> MapFile(const std::string& path) {
+  posix::Fd file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  if (!file || ftruncate(file.get(), sizeof(T)) != 0) return posix::SystemFailure("can't write", path);
+  const int error = posix_fallocate(file.get(), 0, sizeof(T));
+  if (error != 0) return Fail(posix::SystemError(error, "can't write", path));
+  return posix::SharedMemory::Map(sizeof(T), std::move(file)).map(&posix::SharedMemory::As<T>);
+}
+
 }  // namespace
 
 // A container with a read-only root still has /dev/shm.
@@ -92,14 +101,10 @@ void Home::Prove(bool crashed) {
 std::string Home::ShortPath() const { return fmt::format("/proc/self/fd/{}", folder_.get()); }
 
 Result<std::shared_ptr<gateway::Fences>> Home::OpenFences() const {
-  const std::string path = path_ + "/fences-of-senders";
-  posix::Fd file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
-  if (!file || ftruncate(file.get(), sizeof(gateway::Fences)) != 0) return posix::SystemFailure("can't write", path);
-  const int error = posix_fallocate(file.get(), 0, sizeof(gateway::Fences));
-  if (error != 0) return Fail(posix::SystemError(error, "can't write", path));
-  return posix::SharedMemory::Map(sizeof(gateway::Fences), std::move(file)).map([](const posix::SharedMemory& memory) {
-    return memory.As<gateway::Fences>();
-  });
+  const auto table = MapFile<gateway::Fences::Table>(path_ + "/fences-of-senders");
+  const auto details = MapFile<gateway::Fences::Details>(path_ + "/keys-of-fences");
+  if (!table || !details) return Fail(table ? details.error() : table.error());
+  return std::make_shared<gateway::Fences>(*table, *details);
 }
 
 Result<> Home::WritePid() const { return ReplaceFile(path_ + kPidFile, std::to_string(getpid())); }

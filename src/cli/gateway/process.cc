@@ -7,7 +7,6 @@
 #include <csignal>
 #include <mutex>
 #include <ranges>
-#include <set>
 
 #include "base/quantity.h"
 #include "base/version.h"
@@ -196,7 +195,6 @@ class Process {
   void Place(Lane::Client client) {
     ++moves_;
     if (successor_ && successor_->open()) return successor_->Give(std::move(client));
-    siblings_.OnArrival();
     seats_[next_seat_++ % seats_.size()].lane->Admit(std::move(client));
   }
 
@@ -222,12 +220,11 @@ class Process {
   // If it is `forgotten`, the crashed process's folder is lost.
   void FenceCrash(std::string_view why, bool forgotten) {
     crash_found_at_ = runtime_.WallClock();
-    if (forgotten) shared_->fences->OnOpenMulti();
     runtime_.Log(Severity::kWarning,
                  fmt::format("{}, so writes get -UNCERTAIN for {}: clients may send again what that had passed on", why,
                              FormatDuration(kRefuseAfterCrash)));
     shared_->fences->refuse_writes_until = runtime_.Now() + kRefuseAfterCrash;
-    shared_->fences->OnCrash(runtime_.Now());
+    shared_->fences->OnCrash(runtime_.Now(), forgotten);
     Tally();
   }
 
@@ -244,17 +241,9 @@ class Process {
     siblings_told_ = runtime_.Now();
     const bool hands_over = suitor_ || (replaced_at_ && siblings_told_ - *replaced_at_ <= kHurryAfter);
     const Siblings::Standing standing{.leaves = leaves, .hands_over = hands_over && !options_.gateway.tls};
-    std::set<gateway::Sender> senders;
     Instant awake = siblings_told_;
-    bool partial = false;
-    for (const Seat& seat : seats_) {
-      partial |= seat.as_of != moves_ || seat.census.unlisted > 0;
-      senders.insert(seat.census.health.senders.begin(), seat.census.health.senders.end());
-      awake = std::min(awake, seat.awake);
-    }
-    siblings_.Exchange(
-        {.awake_ns = awake.time_since_epoch().count(), .senders = {senders.begin(), senders.end()}, .partial = partial},
-        standing, siblings_told_);
+    for (const Seat& seat : seats_) awake = std::min(awake, seat.awake);
+    siblings_.Exchange({.awake_ns = awake.time_since_epoch().count()}, standing, siblings_told_);
   }
 
   // One that comes while another's fate is open is hung up on, and asks again.
@@ -356,6 +345,7 @@ class Process {
     Figures sum{.at = runtime_.Now(), .counters = runtime_.counters(), .clients = shared_->connections};
     sum.refusing_writes = shared_->RefusesWrites(sum.at);
     sum.crash_found_at = crash_found_at_;
+    sum.fenced = shared_->fences->Standing(sum.at);
     sum.certificates = runtime_.network().CertificateExpiries();
     for (const Seat& seat : seats_) {
       if (!seat.as_of && phase_ == Phase::kStarting) sum.health.trouble = "it is starting";
@@ -381,8 +371,8 @@ class Process {
         ++moves_;
         return;
       }
-      phase_ == Phase::kStopped && shared_->fences->AnyStands(runtime_.Now()) ? home_.MarkAsFenced()
-                                                                              : home_.RemoveMarker();
+      phase_ == Phase::kStopped && !shared_->fences->Standing(runtime_.Now()).empty() ? home_.MarkAsFenced()
+                                                                                      : home_.RemoveMarker();
       runtime_.Log(Severity::kInfo, "every request has been answered, and the process ends");
       runtime_.Stop();
     } else if (stopping > kLongestStop) {
@@ -394,7 +384,7 @@ class Process {
   bool LeavesNothing() {
     const Instant now = runtime_.Now();
     return phase_ == Phase::kStopped && home_.has_only_own_marker() && !shared_->RefusesWrites(now) &&
-           !shared_->fences->AnyStands(now);
+           shared_->fences->Standing(now).empty();
   }
 
   void LogTrouble() {

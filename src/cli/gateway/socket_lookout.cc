@@ -1,21 +1,20 @@
 #include "cli/gateway/socket_lookout.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/ioctl.h>
 
-#include <algorithm>
 #include <array>
 #include <atomic>
 #include <map>
 #include <mutex>
 #include <set>
-#include <span>
 
 #include "posix/connection.h"
 #include "posix/far_end.h"
-#include "posix/socket_owners.h"
 
 namespace tercet::cli {
 namespace {
@@ -32,7 +31,7 @@ class SocketLookout final : public gateway::Lookout {
     epoll_event ready{.events = EPOLLIN};
     if (!epoll_ || epoll_ctl(shown_.get(), EPOLL_CTL_ADD, noted_.get(), &ready) != 0)
       return posix::SystemFailure("can't watch sockets");
-    return board_.Join(shown_).and_then([this] { return owners_.Start(); });
+    return board_.Join(shown_);
   }
 
   std::shared_ptr<void> Watch(const Stream& stream, uint64_t client) override {
@@ -75,23 +74,16 @@ class SocketLookout final : public gateway::Lookout {
     return !numbers_.empty() && *numbers_.begin() <= hang_up;
   }
 
-  bool HangUpElsewhere() override {
-    return std::ranges::any_of(board_.Others(), [this](uint64_t process) {
-      const std::lock_guard lock(mutex_);
-      return std::ranges::find(overlooked_, process) == overlooked_.end();
-    });
-  }
-
-  void Overlook(std::vector<uint64_t> processes) override {
-    const std::lock_guard lock(mutex_);
-    overlooked_ = std::move(processes);
-  }
-
+  bool HangUpElsewhere() override { return board_.AnotherIsReady(); }
   std::optional<FarEnd> FarEndOf(const Stream& stream) override { return posix::FarEndOf(stream); }
 
-  std::shared_ptr<const FoundImage> FindImage(const Stream& stream) override {
-    const std::optional<FarEnd> far = FarEndOf(stream);
-    return far && far->inode != 0 ? owners_.Find(far->user, far->inode) : nullptr;
+  // A Unix socket does not tell. That matters only if its client has already hung up.
+  Duration AgeOfInput(const Stream& stream) override {
+    tcp_info info{};
+    socklen_t size = sizeof(info);
+    pollfd end{.fd = Connection::SocketOf(stream), .events = POLLRDHUP};
+    if (getsockopt(end.fd, IPPROTO_TCP, TCP_INFO, &info, &size) == 0) return info.tcpi_last_data_recv * 1ms;
+    return poll(&end, 1, 0) == 0 ? Duration() : Duration(1h);
   }
 
   bool HasInput(const Stream& stream) override {
@@ -120,12 +112,10 @@ class SocketLookout final : public gateway::Lookout {
   const posix::Fd shown_{epoll_create1(EPOLL_CLOEXEC)};
   const posix::Fd noted_{eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK | EFD_SEMAPHORE)};  // Stands in there for `failed_`.
   HangUpBoard& board_;
-  posix::SocketOwners owners_;
   std::mutex mutex_;
   std::map<uint64_t, uint64_t> number_of_;  // By client.
   std::set<uint64_t> numbers_;
   std::set<uint64_t> failed_;
-  std::vector<uint64_t> overlooked_;
   uint64_t latest_ = 0;
   std::atomic<bool> any_ = false;
 };

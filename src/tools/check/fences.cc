@@ -1,6 +1,5 @@
 #include <algorithm>
 #include <map>
-#include <set>
 
 #include "tools/check/timeline.h"
 
@@ -13,12 +12,26 @@ constexpr int64_t kToNotice = Duration(1s).count();
 constexpr int64_t kLately = Duration(15s).count();
 constexpr int64_t kOutage = Duration(400ms).count();
 constexpr int64_t kLongestThought = Duration(75s).count();
+constexpr int64_t kLongestBar = Duration(2s).count();
+constexpr size_t kMostKeys = 512;
+
+bool ShareAKey(const Operation& one, const Operation& other) {
+  const bool ranges = one.kind == Kind::kDeleteRange || other.kind == Kind::kDeleteRange;
+  return SlotOf(one) == SlotOf(other) && (ranges || std::ranges::find_first_of(one.keys, other.keys) != one.keys.end());
+}
 
 struct Fence {
   int64_t raised = 0;
   int64_t until = 0;
-  std::set<Slot> slots;
+  std::vector<const Operation*> writes;
+  size_t keys = 0;
   int64_t waited_until = raised;
+
+  bool Covers(const Operation& write) const {
+    return std::ranges::any_of(writes, [&](const Operation* first) {
+      return keys > kMostKeys ? SlotOf(*first) == SlotOf(write) : ShareAKey(*first, write);
+    });
+  }
 
   // Its time stands still while a request waits, and begins anew if the client gives that up.
   void Outlast(const Operation& slow, bool given_up) {
@@ -34,7 +47,7 @@ bool LacksReply(const Operation& operation) { return operation.error == "UNCERTA
 Fence FenceOf(const std::vector<const Operation*>& connection, const Options& options) {
   const Operation& last = *connection.back();
   Fence fence{last.end_ns, last.end_ns + kLength + kToNotice};
-  // Slots are forgotten only between calls, and a remote client's not in one pause. The time in stalls does not count.
+  // Keys are forgotten only between calls, and a remote client's not in one pause. The time in stalls does not count.
   const int64_t longest_pause = (options.remote_clients ? kLately / 2 : kLately) + 1;
   int64_t call_began = last.start_ns;
   int64_t rested = 0;
@@ -44,13 +57,15 @@ Fence FenceOf(const std::vector<const Operation*>& connection, const Options& op
     rested += std::clamp<int64_t>(call_began - (waited ? operation.end_ns : operation.start_ns), 0, longest_pause);
     if (rested > kLately) break;
     call_began = operation.start_ns;
-    if (const auto slot = SlotOf(operation); slot && !operation.is_read()) fence.slots.insert(*slot);
+    if (operation.is_read() || operation.error == "FENCED") continue;
+    fence.writes.push_back(&operation);
+    fence.keys += operation.keys.size();
   }
   return fence;
 }
 
 bool MayContinue(const Operation& write, const Operation& lost_watch) {
-  return write.kind == Kind::kWrite && SlotOf(write) == SlotOf(lost_watch) && lost_watch.end_ns <= write.end_ns &&
+  return write.kind == Kind::kWrite && ShareAKey(write, lost_watch) && lost_watch.end_ns <= write.end_ns &&
          write.start_ns <= lost_watch.end_ns + kLongestThought;
 }
 
@@ -78,6 +93,7 @@ void CheckFences(const History& history, const Options& options, Findings& findi
     if (number != 0 && LacksReply(*operations.back())) fences.push_back(FenceOf(operations, options));
   }
 
+  std::map<std::pair<uint64_t, std::optional<Slot>>, int64_t> barred_until;  // By connection.
   for (const Operation* operation : by_start) {
     const bool waited = operation->end_ns - operation->start_ns >= kOutage;
     bool excused = operation->error != "FENCED";
@@ -88,12 +104,17 @@ void CheckFences(const History& history, const Options& options, Findings& findi
     for (Fence& fence : fences) {
       if (operation->end_ns < fence.raised || operation->start_ns > fence.until) continue;
       if (waited) fence.Outlast(*operation, given_up);
-      excused |= fence.slots.contains(SlotOf(*operation).value_or(kSlotCount));
+      excused = excused || fence.Covers(*operation);
     }
+    if (operation->error != "FENCED") continue;
     const auto continues = [operation](const Operation* lost) { return MayContinue(*operation, *lost); };
-    if (!excused && std::ranges::none_of(lost_watches, continues))
-      findings.Add(Breach::kEarlyDoubt, "a write was fenced though no writer of its slot had just lost a connection",
+    int64_t& bar_end = barred_until[{operation->connection, SlotOf(*operation)}];
+    if (excused || std::ranges::any_of(lost_watches, continues)) {
+      bar_end = operation->end_ns + kLongestBar;
+    } else if (operation->connection == 0 || operation->start_ns >= bar_end) {
+      findings.Add(Breach::kEarlyDoubt, "a write was fenced though no writer of its key had just lost a connection",
                    {operation});
+    }
   }
 }
 

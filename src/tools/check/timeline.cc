@@ -223,7 +223,7 @@ class Builder {
     if (operation.error == "LEFTOUT" && !MayLeaveOut(lane, operation))
       findings_.Add(Breach::kEarlyDoubt, "a write was left out, and not at the end of a run of refusals", {&operation});
     if (operation.error == "MOVED" || operation.error == "CLUSTERDOWN" || operation.error == "TRYAGAIN" ||
-        (operation.error == "OVERLOADED" && operation.through_gateway)) {
+        operation.error == "FENCED" || (operation.error == "OVERLOADED" && operation.through_gateway)) {
       lane.retried_write = &operation;
       if (lane.first_refused == nullptr) lane.first_refused = &operation;
       lane.rests_before = rests_;

@@ -119,7 +119,7 @@ void CheckUntracedReads(const Timeline& timeline, Findings& findings);
 void CheckWatches(const Timeline& timeline, const Options& options, Findings& findings);
 // Searches for an order of one key's accesses. Returns false if it gave up.
 bool SearchOrder(const Timeline& timeline, KeyId key, const Options& options, Findings& findings);
-// Demands for each write that a gateway has fenced that a writer of its slot had just lost a connection.
+// Demands for each write that a gateway has fenced that a writer of its key had just lost a connection.
 void CheckFences(const History& history, const Options& options, Findings& findings);
 
 }  // namespace tercet::check

@@ -48,6 +48,18 @@ def test_a_library_that_connects_again_after_the_fence_runs_no_transaction_witho
     assert transact("late") == "*1"
 
 
+@pytest.mark.parametrize("queued", [["SET {half}a 1"], []], ids=["one write", "none"])
+def test_the_rest_of_a_multi_does_not_run_alone_on_a_connection_that_opens_long_after_a_crash(gateway, queued):
+    first = Client(gateway.address)
+    assert [first.ask(command)[0] for command in ("MULTI", *queued)] == ["+"] * (1 + len(queued))
+    gateway.end(signal.SIGKILL)
+    gateway.start()
+    time.sleep(12)
+    assert not queued or Client(gateway.address).ask("SET other 1") == "+OK"
+    assert Client(gateway.address).ask("SET {half}b 1").startswith("-UNCERTAIN")
+    assert Client(gateway.address).ask("SET {half}b 2") == "+OK"
+
+
 @pytest.mark.parametrize("during", ["reload", "stop"])
 def test_a_crash_forgets_no_watch_that_has_left_its_first_thread(gateway, during):
     watcher = Client(gateway.address)

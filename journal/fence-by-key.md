@@ -1,0 +1,63 @@
+# Fencing only what can be repeated
+
+**Problem.** [The sender's fence](sender-fence.md) of 0.5.0 refused a sender's writes to every slot that its connection had written in the last 5 to 10 s, whenever any reply was unread.
+A model acting as tester showed that this stopped more writes than faults did, [on a healthy cluster](bugs/PR1-PR5-the-fence-refused-innocent-writes.md).
+
+**Rule.** It stands above `Trail`. A fence covers the keys that the unfinished call had sent to a node. A client that quits, closes in order with all read, or hangs up within 100 ms raises none. A refused write never renews one.
+
+| Script | 0.5.0, as the tester reported | Now, one run | Which part cures it, by reasoning |
+|---|---|---|---|
+| PR1, a cancelled `GET` | About 70% refused | 0 of 1,878 | Either the keys of the call, or the 100 ms |
+| PR2, a cancelled request | All, for good | 0 of 1,580 | The 100 ms. Without it, that refusals renew nothing |
+| PR3, a stopped worker | About 75% | 0 of 1,762 | The keys leave one in 2,000, and the 100 ms none |
+| PR4, an unused watch | 98% | 0 of 456 | Either the orderly close, or the watched keys |
+| PR5, a write behind a fenced one | 100 of 100 passed | 0 of 100 | The bar |
+
+The parts were not measured apart. No speed was measured: a plain write now costs one hash of each key, and one with `IFNEWER` nothing.
+
+## Where a call begins
+
+This is the hard part. A pipeline may come in pieces, and each may be answered before the next ([GA3](bugs/GA3-a-long-pipeline-lost-its-start.md)).
+
+| Option | Why not |
+|---|---|
+| Every rest ends a call | That is GA3 |
+| Ask the kernel, once a call stalls, what is unread | By then the client has written its last piece, and read all the earlier replies |
+| Ask the kernel as each piece arrives | It costs a system call for each call, and the last piece still wins the race: its client reads within microseconds |
+| Keep 5 to 10 s of keys | A busy connection has more than can be kept, so that is the old fence |
+
+So `Trail::FindSeam` uses what it can get cheaply. A small call from a client that has always waited for its replies ends at the next input. Otherwise a local client's unread replies prove that the call goes on, and a look during a rest proves that it is over.
+With neither, the call before is kept too. For another machine there is no proof, and the old 5 to 10 s stay, but only after pieces of 4 KiB or commands that were sent ahead.
+
+Two guesses about libraries earn their cost, and stay. A busy connection of ioredis never rests, so its whole life would be one call, and killing a worker would fence every slot. Such libraries are known by name.
+Knowing them by their behaviour would take redis-py for one, as it may write a small piece before a large value. And Jedis resets every connection that it closes, so in a container its pool would fence its last keys again and again.
+
+**Wrong guess.** At first a new call dropped the last one's keys at once. An existing test, whose client is stuck in half a command, then counted twice. Now they go only when the input ends with a whole command.
+
+**What is lost.** A repeat of small pieces runs if each was answered before the next came, and the client is on another machine or behind a proxy, and it never sent ahead. Behind a local proxy, large pieces older than the last two are missed too. 0.5.0 fenced both.
+
+## Every fence ends
+
+In a container, a cancelled call whose reply is unread ends in a reset, which must raise a fence. With two shared counters, refusals of one then cancel calls on the other, for ever.
+Sparing every reset that follows a refusal would let repeats run when a firewall resets many connections at once ([JL1](bugs/JL1-JL3-JL11-replies-were-taken-for-read.md)). So such a fence inherits the origin of the one that refused,
+and none is raised once that is ten seconds old. A chain ends within twenty.
+
+A call that stalls still keeps a fence, since its library has yet to get to the repeat. Outside an outage that now ends after a minute.
+
+A fence's bar does not linger for 250 ms, or a client that retries a fenced key would shut out its whole tag. With the bar, a client that is always in the middle of a command stayed refused for good, as an existing test showed.
+Ending every bar for such a client broke `GatewayOrder.ABarLastsForAsLong*`, and rightly. Only a fence's bar gives way, ten seconds after its last refusal.
+
+## Beside release 0.5.0
+
+Importing the old file at a reload would miss what the old process raises afterwards, as it does for as long as it keeps TLS connections. So the table keeps its layout, and the keys lie in a second file.
+A stamp ties the two. It is in the field that 0.5.0 overwrites whenever it widens a fence, and a fence whose stamp does not match covers its slots whole.
+
+## What was deleted
+
+The search of `/proc` for a socket's process and its thread, the lists of senders that processes kept for each other, and the rules for keyless transactions, for `QUIT`, for a script's empty `MULTI` and for a nameless client's reset.
+A frozen older process now holds back everybody's plain writes, and not only those of its senders. Fifteen flags of `Trail` became four enums.
+The fence's files did not shrink: keys, the second file, the chain and the senders' names cost as many lines as went.
+
+## How the tests were seen to fail
+
+Both tests of `test_innocence.py` fail with 0.5.0, whose shared counter is never served again. So do the new cases of `test_sender_fence.py` and `test_stops.py`, save the one for pieces, which guards what 0.5.0 did right.
