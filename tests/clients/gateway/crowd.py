@@ -16,7 +16,11 @@ assert len(TAGS) == 16
 LISTED = {f"listed:{number}" for number in range(60)}
 # An error's first word does not always survive a library, so these are sought anywhere in it, in upper case.
 NOT_APPLIED = ("CLUSTERDOWN", "OVERLOADED")
-REFUSED_REPEAT = "lost a connection with replies unread"
+
+
+def is_fenced(error):
+    """Or was barred behind a fenced write."""
+    return any(words in error for words in ("lost a connection with replies unread", "behind a fenced write"))
 
 
 def _outcome(words, value):
@@ -64,7 +68,7 @@ class Program:
                 assert self._values[words[1]], f"{self.name}, {mode}: {command} gave {reply}, with the key at {values}"
                 continue
             only_reads = words[0] == "GET" and mode != "multi" and not failed_whole
-            if REFUSED_REPEAT in reply and began < self._fenced_until:
+            if (is_fenced(reply) or reply.endswith("it was left out")) and began < self._fenced_until:
                 continue
             self.errors.append(("READ" if only_reads else "WRITE", reply))
             if failed_whole or not any(word in reply.upper() for word in NOT_APPLIED):

@@ -12,7 +12,7 @@ from contextlib import ExitStack, closing
 import pytest
 
 from clients.conftest import python_with_current_redis_py
-from clients.gateway.crowd import REFUSED_REPEAT, Crowd
+from clients.gateway.crowd import Crowd, is_fenced
 from clients.gateway.drivers import Driver, drivers
 from clients.running import DEBIANS_PYTHON, PROGRAMS, next_line, prompt, running
 from clients.stock import HERE
@@ -23,7 +23,7 @@ from support.cluster import Cluster, wait_until
 
 def timeout_of_go(library, kind, error):
     """If a pause outlasts its timeout of 3 s, go-redis gives up or sends its writes again."""
-    repeats = library == "go-redis:retrying" and REFUSED_REPEAT in error
+    repeats = library == "go-redis:retrying" and is_fenced(error)
     return repeats or library.startswith("go-redis") and "i/o timeout" in error
 
 

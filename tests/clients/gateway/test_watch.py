@@ -10,7 +10,7 @@ from contextlib import ExitStack, closing, contextmanager
 import pytest
 
 from clients.conftest import from_conda_forge
-from clients.gateway.crowd import REFUSED_REPEAT
+from clients.gateway.crowd import is_fenced
 from clients.gateway.drivers import Driver, drivers
 from clients.gateway.test_libraries import await_failover, await_share
 from known.wire import Client, ask
@@ -66,7 +66,7 @@ def test_through_a_gateway_no_update_is_lost_in_moves_and_failovers(tmp_path):
             cluster.start("gateway-1")
     # Glide gives up on any command after 250 ms, and go-redis after 3 s. Its two programs may then send the same bytes.
     for library, _, error in errors:
-        assert "timeout" in error.lower() or library.startswith("go-redis") and REFUSED_REPEAT in error, library
+        assert "timeout" in error.lower() or library.startswith("go-redis") and is_fenced(error), library
 
 
 def test_directly_no_update_is_lost(tmp_path):
