@@ -17,7 +17,6 @@ Each page says what was tried, or that nothing was. The [README](../../README.md
 | R75 | [Random seeds missed some planted faults](R75-faults-that-only-scripts-catch.md) |
 | K37 | [A restore can't go on once its second has expired](K37-a-restore-outlasted-its-second.md) |
 | V10 | [A frozen node is found late](V9-V10-the-price-of-calm-under-overload.md) |
-| GJ1 | [A nameless client that reads its replies and resets is fenced](GJ1-a-nameless-client-that-resets-is-fenced.md) |
 | XC1 | [Quick hand-offs outran a backup](XC1-quick-hand-offs-outran-a-backup.md) |
 
 ## Fixed in part
@@ -74,8 +73,10 @@ The case that first showed each of these no longer does, or only a part of it. I
 | RL2 | [A connection that opened late ran a transaction without its watch](RL2-a-late-connection-forgot-its-lost-watch.md) |
 | QC1, QC2 | [`confirm-time` beside nodes of 0.4.0, and on full disks](QC1-QC2-confirm-time-beside-old-nodes-and-full-disks.md) |
 | UC1, UC2, UC6, UC7, UC8, UC11, UC12 | [Each node trusted its own boot clock](UC1-UC2-UC6-UC7-UC8-UC11-UC12-a-boot-clock-was-trusted.md) |
-| RL6 | [Many open files slow the search for a sender](RL6-many-open-files-slow-the-search-for-a-sender.md) |
 | SL2 | [The rest of a `MULTI` ran alone on a connection that opened late](SL2-the-rest-of-a-multi-ran-on-a-late-connection.md) |
+| SL3 | [A transaction with no key passed the fence of a lost watch](SL3-a-transaction-with-no-key-passed-a-lost-watch.md) |
+| GJ1 | [A nameless client that reads its replies and resets is fenced](GJ1-a-nameless-client-that-resets-is-fenced.md) |
+| PR1 to PR5, FK1 | [The sender's fence refused innocent writes](PR1-PR5-the-fence-refused-innocent-writes.md) |
 | ST2 to ST7 | [What the fixes of time left, and what they cost](ST2-ST7-what-the-fixes-of-time-left.md) |
 
 ## With no page of their own
@@ -508,6 +509,7 @@ Many of these pages end with a narrower case that is left.
 | SU3 | [A surge got a sound link named as slow](SU3-a-surge-blamed-a-sound-link.md) |
 | UC4, TS1 | [A doubt about the time changed new deadlines, and `confirm-time` could confirm the wrong clocks](UC4-TS1-spans-and-confirmations-in-a-doubt.md) |
 | UL1 | [Each reload refused a warned connection again](UL1-a-reload-forgot-a-warning.md) |
+| RL6 | [Many open files slow the search for a sender](RL6-many-open-files-slow-the-search-for-a-sender.md) |
 | UL2 | [An orderly close passed for a reset](UL2-an-orderly-close-passed-for-a-reset.md) |
 | UL4 | [After a cut link, a repeat came before the close](UL4-a-repeat-overtook-a-close-on-a-cut-link.md) |
 | UL5, UL7 | [A busy gateway refused innocent writes](UL5-UL7-a-busy-gateway-refused-innocent-writes.md) |
@@ -611,7 +613,6 @@ Many of these pages end with a narrower case that is left.
 | SA1 | [A standby with fewer shards said that it had all that was archived](SA1-a-deaf-source-hid-dropped-writes.md) |
 | SA2 | [A shard that a salvage had emptied kept a late fence back](SA2-an-emptied-shard-kept-the-fence-back.md) |
 | SL1 | [A crash forgot a watch that had been handed over](SL1-a-crash-forgot-a-watch-that-had-moved.md) |
-| SL3 | [A transaction with no key passed the fence of a lost watch](SL3-a-transaction-with-no-key-passed-a-lost-watch.md) |
 | SL4 | [Paced scans at backups outwaited an outage](SL4-paced-scans-at-backups-outwaited-an-outage.md) |
 | SL5 | [A client that never rested stayed refused](SL5-a-client-that-never-rested-stayed-refused.md) |
 | SL6 | [Pipelined `CONFIG GET`s stalled a gateway](SL6-pipelined-config-gets-stalled-a-gateway.md) |
