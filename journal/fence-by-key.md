@@ -60,4 +60,5 @@ The fence's files did not shrink: keys, the second file, the chain and the sende
 
 ## How the tests were seen to fail
 
-Both tests of `test_innocence.py` fail with 0.5.0, whose shared counter is never served again. So do the new cases of `test_sender_fence.py` and `test_stops.py`, save the one for pieces, which guards what 0.5.0 did right.
+Both tests of `test_innocence.py` fail with 0.5.0, whose shared counter is never served again. So do 10 of the 13 new cases of `test_sender_fence.py` and `test_stops.py`. The others hold what 0.5.0 did right: pieces, and a reset on a Unix socket.
+The new tests in the simulator were not run against the old code.

@@ -215,6 +215,7 @@ TEST_F(GatewayRepeats, AClientThatCancelsItsCallOrQuitsIsNotFenced) {
   Send(app, {{"INCR", healthy}, {"GET", held}});
   world.RunFor(60ms);
   app.Close();
+  world.RunFor(1ms);
   EXPECT_EQ(other.Call({"INCR", healthy}), ":2");
   Send(other, {{"INCR", healthy}, {"GET", held}, {"QUIT"}});
   world.RunFor(1s);
@@ -224,8 +225,9 @@ TEST_F(GatewayRepeats, AClientThatCancelsItsCallOrQuitsIsNotFenced) {
 
 TEST_F(GatewayRepeats, AClientThatHangsUpJustTooLateToHaveCancelledIsFenced) {
   Send(app, {{"INCR", healthy}, {"GET", held}});
-  world.RunFor(110ms);
+  world.RunFor(105ms);
   app.Close();
+  world.RunFor(1ms);  // Only a stalled call is known to the gateway before its close arrives.
   EXPECT_THAT(other.Call({"INCR", healthy}), StartsWith("-UNCERTAIN"));
 }
 
