@@ -43,6 +43,7 @@ Sparing every reset that follows a refusal would let repeats run when a firewall
 and none is raised once that is ten seconds old. A chain ends within twenty.
 
 A call that stalls still keeps a fence, since its library has yet to get to the repeat. Outside an outage that now ends after a minute.
+Once refused writes no longer counted as written, no tick looked at such a call. `SlowCallsLengthen*` showed that, by a millisecond, and only after other changes had shifted its timing.
 
 A fence's bar does not linger for 250 ms, or a client that retries a fenced key would shut out its whole tag. With the bar, a client that is always in the middle of a command stayed refused for good, as an existing test showed.
 Ending every bar for such a client broke `GatewayOrder.ABarLastsForAsLong*`, and rightly. Only a fence's bar gives way, ten seconds after its last refusal.

@@ -238,9 +238,11 @@ void Trail::Watch(const Flow& flow) {
 }
 
 void Trail::Tick(const Flow& flow) {
-  if (!wrote()) return;
-  if (!local_) LookForLostReplies();
-  if (local_ && !flow.answered && SharesConnection(client_) && HasReadAll()) OnReadAll(flow);
+  // A writer's stall keeps its sender's fences, though this call has sent no write.
+  const bool writer_waits = !flow.answered && (refusal_ || Knows(Knowledge::kHasWritten));
+  if (!wrote() && !writer_waits) return;
+  if (!local_ && wrote()) LookForLostReplies();
+  if (local_ && wrote() && !flow.answered && SharesConnection(client_) && HasReadAll()) OnReadAll(flow);
   Watch(flow);
 }
 
