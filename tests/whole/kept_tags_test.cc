@@ -92,11 +92,11 @@ TEST_F(KeptTagsOfTwoOwners, WhatAnotherOwnerWroteMeanwhileIsFound) {
 TEST_F(Restore, ItsKeysAreFoundByOwnersThatHadListedTheEmptyShards) {
   ASSERT_EQ(writer.Insist(Set("{restored}", "v")).error, "");
   Archive();
-  Snapshot();
+  const std::string id = Snapshot();
   ASSERT_EQ(client.Insist(Prefix("{restored")).found, Values());
   world.RunFor(1s);
   ASSERT_EQ(world.counter("scan.shard_listed"), 4);
-  ASSERT_TRUE(Succeeded(Run()));
+  ASSERT_TRUE(Succeeded(Run({{id}})));
   EXPECT_EQ(client.Insist(Prefix("{restored")).found, Values{"v"});
 }
 
