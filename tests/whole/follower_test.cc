@@ -100,6 +100,26 @@ TEST_F(Restore, AFollowerNamesABadLogObjectAndNoPromotionPassesOverIt) {
   }
 }
 
+// Writes a snapshot that ends with each shard's last archived record, and returns its id.
+std::string SnapshotOfAll(ObjectStore& store, UnixMs time) {
+  const auto place = archive::Place::Open({&store, [](ObjectStore*) {}}, "/archive").value();
+  archive::Snapshot snapshot{time};
+  for (ShardId shard = 0; shard < place->label().shard_count; ++shard)
+    snapshot.shards.push_back({place->LatestBase(shard).value().value()});
+  const auto note = [&snapshot](const archive::LogName& name, const Result<std::vector<archive::Piece>>& pieces) {
+    snapshot.log.last = name.time;
+    for (const archive::Piece& piece : pieces.value()) {
+      LogIndex& position = snapshot.shards.at(piece.section.shard).position;
+      position = std::max(position, piece.section.end.index);
+    }
+    return true;
+  };
+  EXPECT_TRUE(Succeeded(place->WalkLog(0, archive::Place::Order::kOldestFirst, note)));
+  std::string id = archive::SnapshotId(time, 0);
+  EXPECT_TRUE(Succeeded(place->WriteSnapshot(id, snapshot)));
+  return id;
+}
+
 TEST_F(Restore, AfterTheSourceIsLostAPromotionWaitsForAFollowerAndSaysHowFarEachShardGot) {
   Archive();
   ASSERT_TRUE(Succeeded(Tool(target).Restore(Following()).AwaitOutput("Following")));
@@ -115,11 +135,9 @@ TEST_F(Restore, AfterTheSourceIsLostAPromotionWaitsForAFollowerAndSaysHowFarEach
   Tool follower(target);
   follower.Restore(Following());
   EXPECT_THAT(promotion.Await().value(), HasSubstr("up to " + FormatTime(time)));
-  // It has every write up to then, and those of the next second that were archived.
-  ArchiveOperator own(target, "/own");
-  const auto rows = own.ExportSnapshot(own.TakeSnapshot().value());
+  const auto rows = archive.ExportSnapshot(SnapshotOfAll(archive.store(), time));
   EXPECT_TRUE(Succeeded(TargetHolds(rows)));
-  EXPECT_TRUE(Succeeded(diary.Check(rows.value(), time + 500, 500ms)));
+  EXPECT_FALSE(TargetHolds(archive.Export(time))) << "the archive has no write after that second";
 }
 
 TEST_P(RestoreInto, AFollowerLoadsShardsAgainAfterAHoleInTheArchive) {

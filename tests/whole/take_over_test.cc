@@ -4,6 +4,7 @@
 #include <list>
 
 #include "control/admin/archive_messages.h"
+#include "whole/harness/gateway_host.h"
 #include "whole/harness/lagging_source_fixture.h"
 
 namespace tercet::whole::take_over_test {
@@ -121,6 +122,75 @@ TEST_F(TakeOver, IsSafeFromASiteThatWasPausedWhileItsBootClocksStoodStill) {
   EXPECT_THAT(ContentsOf(source).value(), testing::Each(testing::Pair(testing::_, "old")));
 }
 
+// A write is in its owner's log when the site is paused, and commits after the take-over.
+class WriteUnderWay : public TakeOver {
+ protected:
+  void SendAndTakeOver(Client& client) {
+    ASSERT_TRUE(Succeeded(archive.Lease(kLease)));
+    ASSERT_EQ(client.Insist(Set("k", "old")).error, "");
+    owner = source.OwnerOf("k");
+    std::vector<std::string> others = source.Nodes();
+    std::erase(others, owner);
+    Pause(source.controllers());
+    Pause(others);
+    client.Submit(Set("k", "late"), [this](const check::Operation& write) { reply = write.error; });
+    source.world().RunFor(20ms);
+    Pause({owner});
+    Pause(client.host());
+    ASSERT_THAT(Tool(target).TakeOver().Await().value(), HasSubstr("its lease has ended"));
+  }
+  void Pause(sim::Host& host) {
+    host.Pause(true);
+    paused[&host] = source.world().TrueTime();
+  }
+  void Pause(const std::vector<std::string>& names) {
+    for (const std::string& name : names) Pause(source.host(name));
+  }
+  // Its boot clock has stood still, so no timeout has passed.
+  void Wake(sim::Host& host) {
+    host.LoseTime(source.world().TrueTime() - paused.extract(&host).mapped());
+    host.Pause(false);
+  }
+  void ExpectItAppliedButUncertain() {
+    while (!paused.empty()) Wake(*paused.begin()->first);
+    world.RunFor(20s);
+    EXPECT_EQ(reply, "UNCERTAIN");
+    EXPECT_EQ(Client(source).Insist(Get("k")).found, Values{"late"});
+  }
+
+  std::map<sim::Host*, Duration> paused;
+  std::string owner;
+  std::optional<std::string> reply;
+};
+
+TEST_F(WriteUnderWay, IsNotAcknowledgedAfterATakeOver) {
+  Client client(source);
+  ASSERT_NO_FATAL_FAILURE(SendAndTakeOver(client));
+  CutOffThePlace();
+  ExpectItAppliedButUncertain();
+}
+
+TEST_F(WriteUnderWay, IsNotAcknowledgedThroughALookThatFindsTheFence) {
+  Client client(source);
+  ASSERT_NO_FATAL_FAILURE(SendAndTakeOver(client));
+  const Placement placement = source.PlacementOf("k");
+  for (const std::string& name : source.Nodes(Role::kBackup)) {
+    const auto is_it = [&](const Process& member) { return source.NameOf(member) == name; };
+    if (std::ranges::none_of(placement.members, is_it)) Wake(source.host(name));
+  }
+  Wake(source.host(owner));
+  source.world().RunFor(2s);
+  ASSERT_EQ(reply, std::nullopt);
+  ExpectItAppliedButUncertain();
+}
+
+TEST_F(WriteUnderWay, IsNotAcknowledgedByItsReceipt) {
+  GatewayHost gateway(source);
+  Client client(source, check::Source::kOwner, &gateway);
+  ASSERT_NO_FATAL_FAILURE(SendAndTakeOver(client));
+  ExpectItAppliedButUncertain();
+}
+
 TEST_F(TakeOver, IsSafeFromALongerLeaseThatTheArchiveLacks) {
   ASSERT_TRUE(Succeeded(archive.Lease(kLease)));
   archive.drive().faults().read_only = true;
@@ -180,6 +250,21 @@ TEST_P(TakeOverAfterASalvage, KnowsOfTheSourcesLease) {
   for (const std::string& name : source.Nodes()) ASSERT_TRUE(Succeeded(source.Start(name)));
   world.RunFor(20s);
   ASSERT_TRUE(Succeeded(source.Salvage({.accept_loss = true})));
+  world.RunFor(30s);
+  CutOffThePlace();
+  ExpectATakeOverByTheLease();
+}
+
+TEST_F(TakeOver, KnowsOfTheLeaseAfterAHoleInTheArchive) {
+  ASSERT_TRUE(Succeeded(archive.Lease(kLease)));
+  Diary diary(source, 6000);
+  archive.drive().faults().read_only = true;
+  world.RunFor(60s);
+  diary.Stop();
+  EXPECT_EQ(diary.failures(), 0);
+  world.RunFor(20s);
+  archive.drive().faults().read_only = false;
+  ASSERT_TRUE(Succeeded(follower.AwaitOutput("load again")));
   world.RunFor(30s);
   CutOffThePlace();
   ExpectATakeOverByTheLease();

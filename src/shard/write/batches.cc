@@ -110,10 +110,10 @@ void Batches::Settle(const Batch& batch) {
 
 void Batches::OnCommitted(const Record& record) {
   TERCET_CHECK(!in_log_.empty() && in_log_.front().record.index() == record.index());
-  const Batch& batch = in_log_.front();
+  Batch& batch = in_log_.front();
   stalled_ = false;
   Settle(batch);
-  context_.outcomes.Succeed(shard_, record.index(), {batch.tickets.data(), batch.tickets.size()});
+  Acknowledge(batch);
   context_.traffic.OnCommitted(batch.tickets.size(), batch.opened, context_.node.runtime);
   writes_ += batch.tickets.size();
   write_bytes_ += batch.entries.size();
@@ -146,17 +146,22 @@ void Batches::Resolve(Epoch successor, const Lineage& lineage) {
       continue;
     }
     context_.node.runtime.Count("write.resolved_by_successor", batch.tickets.size());
-    context_.outcomes.Succeed(shard_, batch.record.index(), {batch.tickets.data(), batch.tickets.size()});
+    Acknowledge(batch);
   }
 }
 
-void Batches::GiveUp(Batch& batch) {
+void Batches::Acknowledge(Batch& batch) {
+  if (!context_.fences.MayAcknowledge(shard_)) GiveUp(batch, "the source's lease ran out, so a standby may lack it");
+  context_.outcomes.Succeed(shard_, batch.record.index(), {batch.tickets.data(), batch.tickets.size()});
+}
+
+void Batches::GiveUp(Batch& batch, std::string_view why) {
   if (batch.tickets.empty()) return;
   context_.node.runtime.Count("write.uncertain", batch.tickets.size());
   for (const Ticket ticket : batch.tickets) context_.outcomes.listener().OnGivingUp(ticket);
   context_.outcomes.Fail(
       {batch.tickets.data(), batch.tickets.size()},
-      {Code::kUncertain, "the write may or may not be applied: no second machine confirmed it in time"});
+      {Code::kUncertain, std::string("the write may or may not be applied: ").append(why)});
   batch.tickets.clear();
 }
 

@@ -84,7 +84,9 @@ class Batches {
   OpenBatch* Unflushed() const;
   void Settle(const Batch& batch);
   void Doubt(const Batch& batch, uint64_t number);
-  void GiveUp(Batch& batch);
+  // Requires: it has committed.
+  void Acknowledge(Batch& batch);
+  void GiveUp(Batch& batch, std::string_view why = "no second machine confirmed it in time");
   void AskSuccessor();
 
   WriteContext& context_;

@@ -106,6 +106,7 @@ void OwnedShard::FollowReplay() {
 Fate OwnedShard::FateOf(WriteId id, const Moment& since, uint64_t latest_epoch) {
   if (!readable() || served_.number < latest_epoch) return {};
   Fate fate = receipts_.FateOf(id, since);
+  if (fate.kind == Fate::Kind::kApplied && !context_.fences.MayAcknowledge(shard_)) return {};
   fate.position = commit_;
   return fate;
 }

@@ -111,7 +111,9 @@ Error RestoreDesk::RefusalOfReads() const {
 void RestoreDesk::SetGates(const Restoration& restoration) {
   filling_ = restoration.filling();
   clock_.HoldWall(restoration.filling() || restoration.standby());
-  queue_.SetRefusal(RefusalOfWrites(restoration, restoration.fenced || Fenced(restoration)));
+  const bool fenced = restoration.fenced || Fenced(restoration);
+  queue_.SetRefusal(RefusalOfWrites(restoration, fenced));
+  context_.fences.SetFenced(shard_, fenced);
 }
 
 void RestoreDesk::SetManifestOwner(ManifestOwner* owner) {

@@ -43,6 +43,15 @@ SourceLease SiteFences::NextLease(const SourceLease& logged) const {
   return lease_order_.Next(logged, LookedAfter(lease_order_heard_at_));
 }
 
+void SiteFences::SetFenced(ShardId shard, bool fenced) {
+  fenced_.erase(shard);
+  if (fenced) fenced_.insert(shard);
+}
+
+bool SiteFences::MayAcknowledge(ShardId shard) const {
+  return !Lapsed(fenced_.contains(shard) ? look_before_fences_ : look_);
+}
+
 // The order counts too, since a salvage may have lost what a shard had logged.
 void SiteFences::FollowOrder() {
   const ArchiveOrder& order = node_.control.archive().order();
@@ -79,6 +88,7 @@ void SiteFences::OnAnswer(AskedAt asked, const restore::AskFences::Reply& reply)
   for (const std::string& fence : reply.fences) {
     if (Contains(found_, fence)) continue;
     node_.runtime.Log(Severity::kWarning, "a standby has been promoted: the archive has the fence " + fence);
+    if (found_.empty()) look_before_fences_ = look_;
     found_.push_back(fence);
     on_change_();
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "archive/restore/messages.h"
 #include "cluster/owner_lease.h"
@@ -32,9 +33,17 @@ class SiteFences {
   SourceLease NextLease(const SourceLease& logged) const;
   // Writes that have arrived by now must then be refused. With a lease it reads the clocks, so a pause can't deceive
   // it.
-  bool LeaseLapsed() const { return lease_ != 0s && (!look_ || look_->Age(node_.runtime) >= lease_); }
+  bool LeaseLapsed() const { return Lapsed(look_); }
+  // Whether one of those that it has found binds the shard.
+  void SetFenced(ShardId shard, bool fenced);
+  // A write may commit long after it was taken, so the lease must also last when its success is told. For a fenced
+  // shard, only a look that found no fence counts.
+  bool MayAcknowledge(ShardId shard) const;
 
  private:
+  bool Lapsed(const std::optional<AskedAt>& look) const {
+    return lease_ != 0s && (!look || look->Age(node_.runtime) >= lease_);
+  }
   bool Watched() const;
   bool NoteHeld();
   void Tick();
@@ -47,6 +56,8 @@ class SiteFences {
   std::vector<std::string> found_;
   std::optional<AskedAt> look_;  // The start of the last that succeeded,
   uint64_t label_id_ = 0;        // in the place with this label.
+  std::optional<AskedAt> look_before_fences_;
+  std::set<ShardId> fenced_;
   LeaseOrder lease_order_;
   Instant lease_order_heard_at_;
   std::map<ShardId, SourceLease> logged_leases_;
