@@ -17,7 +17,7 @@ A take-over also dropped the archived writes of seconds that had not ended: abou
 And to have that archived is not enough: the follower may have read the old length and opened, and the longer lease would then revive a look from before the fence. So the owner also needs a later look.
 
 **The check is made for each group of writes,** by both clocks, after they have arrived. The owners' lease is checked at the commit instead. Here that would also stop the records that end the lease, and the demotion.
-So a write that arrived in time may be acknowledged late. It is lost like any other that was not archived. With no lease the check is one comparison. Its cost with one, two readings of a clock, was not measured.
+At first that let a write that arrived in time be acknowledged late, so [the reply now has a check too](#a-try-by-another). With no lease the check is one comparison. Its cost with one, two readings of a clock, was not measured.
 
 **The look that finds a fence also renews the lease.** The gate used to wait until no change of the `Restoration` was in the log, so a stalled log would have left it open. Now it closes at once. That was found by reading, and has no test.
 
@@ -66,3 +66,28 @@ These ran once each, on real processes.
 | The standby | A live source confirmed. A lost one needed `--switched-off --now`, and the error advised the upgrade. The old command was refused too |
 | The follower, with a lost source | The take-over was refused, and the error named the follower |
 | The command, with a lost source | The standby's owners refused it |
+
+## A try by another
+
+A model that did not write it tried this on real processes, with a folder and with a mock of S3.
+
+**A write was acknowledged after its standby had opened.** A log may stall for three seconds before its writes are given up, and the margin of a lease of 10 s is 0.6 s. With the other members paused from 8.9 s after the cut, one run of three got OK after `promote` had returned. A paused site whose boot clocks stand still does the same with any lease.
+
+| Option | Verdict |
+|---|---|
+| Wait longer at the standby | No. It would have to know the source's `request_timeout`, and no wait covers a pause |
+| Stop the commit | No, for the reason above |
+| Give up a shard's writes as soon as it finds a fence | No. A take-over from a live source would leave writes uncertain that the standby has |
+| Let it commit, and answer `-UNCERTAIN` if the lease has ended | Chosen. With a lease it reads two clocks for each record, which was not measured |
+
+The check alone left two ways round it. The look that finds the fence renews the lease, so a fenced shard counts only a look that found none. And a gateway asks again after `-UNCERTAIN`, and got OK from the receipt.
+Each of the three parts has a test in `WriteUnderWay.*`, which failed in a build without it. A reply that has left the owner can still be slow to arrive, and nothing can prevent that. The model does not have the reply.
+
+| These held | Result |
+|---|---|
+| A lease of 10 s while each write node, backup and the leader was stopped or killed, two nodes were paused for 13 s, and the lease was changed four times with a kill in each. S3 took 0.5 s for a request, and 3 s for a while | None of 79,700 writes through a gateway failed. The slowest took 0.75 s |
+| An S3 that refuses the source everything, only listings, or only writes, or that takes 6 s. A longer lease while it refuses writes | The last OK came at least 1.9 s before the standby opened |
+| A rest of about 150 values of 200 KB, into one shard from eight | The standby had exactly those |
+| A hole in the archive before a take-over, and one after a take-over that was given up (simulated) | The lease was still known, and no key went back |
+
+`Restore.AfterTheSourceIsLost*` had come to allow any state within a second. It now compares the standby with a snapshot of each shard's last archived record, and fails in a build that sends no rest.

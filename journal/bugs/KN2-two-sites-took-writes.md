@@ -39,6 +39,7 @@ Each way out drops 1 or 2.
 | The standby opens only when the source has confirmed | 2, which is what a standby is for. A plain `promote` works in this way. |
 
 Release 0.5.0 chose 1 and 2, and opened the standby after ten seconds of silence. Since 0.6.0 point 3 always holds, and the operator chooses: [a lease](../take-over.md) drops 1, and without one a take-over from a silent source needs the word that it is switched off.
+The first version of the lease still [acknowledged a stalled write](../take-over.md#a-try-by-another) after the standby had opened.
 
 ## Other ways, and wrong guesses
 

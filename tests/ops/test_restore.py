@@ -150,6 +150,30 @@ def test_a_source_that_is_cut_off_is_taken_over_only_once_its_lease_has_ended():
         load(cluster, ROWS)
 
 
+def test_a_write_whose_log_stalls_is_not_acknowledged_after_a_take_over():
+    source = Cluster(Path("cluster").absolute(), {"request_timeout": "30s"}, shards=1)
+    with source, small_cluster("standby") as standby:
+        source.run("archive", "start", "--to=history", "--lease=10s")
+        host, port, *_ = redis.Redis(source.host, source.port).execute_command("CLUSTER", "SLOTS")[0][2]
+        others = [node["name"] for node in source.nodes()
+                  if node["role"] in ("write", "backup", "control") and node["port"] != port]
+        writer = redis.Connection(host=host.decode(), port=port)
+        writer.connect()
+        with subprocess.Popen([TERCET, "restore", "--dir=standby", "--from=history", "--follow"]) as follower:
+            try:
+                standby.wait_status(lambda status: status["restore"] and status["restore"]["following"] == 4)
+                for name in others:
+                    source.pause(name)
+                writer.send_command("SET", "late", "v")
+                assert "its lease has ended" in standby.run("promote", "--take-over").stdout
+            finally:
+                follower.kill()
+                for name in others:
+                    source.resume(name)
+        with pytest.raises(redis.ResponseError, match="^UNCERTAIN"):
+            writer.read_response()
+
+
 def test_while_etcd_is_rebuilt_no_command_says_that_the_archive_is_off():
     def start(*arguments):
         return subprocess.Popen(["timeout", "90", TERCET, *arguments, "--dir=cluster"], stdout=subprocess.PIPE,

@@ -524,5 +524,19 @@ TEST_P(InterruptedTakeOver, TakesNoKeyBackWhenTheSourceGoesOn) {
   EXPECT_THAT(follower->output(), testing::Not(HasSubstr("load again")));
 }
 
+TEST_P(InterruptedTakeOver, TakesNoKeyBackThroughAHoleInTheArchive) {
+  ASSERT_NO_FATAL_FAILURE(StopSomeShards());
+  ASSERT_NO_FATAL_FAILURE(Interrupt());
+  ASSERT_TRUE(Succeeded(archive.Stop()));
+  for (const char* name : {"write-1", "write-2", "backup-1"}) ASSERT_TRUE(Succeeded(source.Start(name)));
+  ASSERT_TRUE(Succeeded(archive.Start()));
+  for (int i = 0; i < 1000; ++i, world.RunFor(30ms))
+    ASSERT_EQ(Client(target).Insist(Get(written.front()), 1min).found, Values{"newer"});
+  EXPECT_THAT(follower->output(), HasSubstr("load again"));
+  written = Write("last");
+  world.RunFor(5s);
+  EXPECT_EQ(ContentsOf(target).value(), ContentsOf(source).value());
+}
+
 }  // namespace
 }  // namespace tercet::whole::take_over_test

@@ -159,9 +159,8 @@ void Batches::GiveUp(Batch& batch, std::string_view why) {
   if (batch.tickets.empty()) return;
   context_.node.runtime.Count("write.uncertain", batch.tickets.size());
   for (const Ticket ticket : batch.tickets) context_.outcomes.listener().OnGivingUp(ticket);
-  context_.outcomes.Fail(
-      {batch.tickets.data(), batch.tickets.size()},
-      {Code::kUncertain, std::string("the write may or may not be applied: ").append(why)});
+  context_.outcomes.Fail({batch.tickets.data(), batch.tickets.size()},
+                         {Code::kUncertain, std::string("the write may or may not be applied: ").append(why)});
   batch.tickets.clear();
 }
 
