@@ -21,6 +21,34 @@ TEST_F(SmallLeap, OneOfUnderTwoSecondsExpiresNoKeyEarly) {
   }
 }
 
+// A busy machine may stand still for a second.
+struct Stall : MovedClocks {
+  Stall() : MovedClocks({.shards = 1, .writes = 1, .merges = 3, .backups = 1}) {}
+
+  void ExpectNoRefusals(const std::vector<std::string>& distant, Duration delay) {
+    for (const std::string& node : distant) world.SlowLink(cluster.host("write-1"), cluster.host(node), {.delay = delay});
+    for (const auto& [line, reply] : {std::pair("SET k v EX 60", "OK"),
+                                      {"EXPIRE lasting 60", "1"},
+                                      {"INCR brief", "1"},
+                                      {"GET brief", "nil"},
+                                      {"TTL lasting", "9[89]"}}) {
+      world.RunFor(5s);
+      ASSERT_EQ(Say("SET lasting v EX 100"), "OK");
+      ASSERT_EQ(Say("SET brief 5 PX 500"), "OK");
+      cluster.host("write-1").Pause(true);
+      world.RunFor(1100ms);
+      cluster.host("write-1").Pause(false);
+      EXPECT_THAT(Say(line), testing::MatchesRegex(reply)) << line;
+    }
+  }
+};
+
+TEST_F(Stall, ACommandThatNeedsTheTimeWaitsForTheWitnesses) { ExpectNoRefusals(cluster.Nodes(Role::kMerge), 100ms); }
+
+TEST_F(Stall, ACommandThatCameBeforeTheWitnessesIsServedAfterThem) {
+  ExpectNoRefusals({"merge-1", "merge-2", "merge-3", "backup-1"}, 2ms);
+}
+
 // There are too many machines for each poll to ask them all.
 struct CutOffFromMost : MovedClocks {
   CutOffFromMost() : MovedClocks({.shards = 1, .writes = 1, .merges = 18, .backups = 1}) {}

@@ -182,7 +182,8 @@ std::optional<Trouble> DoubtedTime(const Outlook& outlook) {
     if (node.report.lacks_time) {
       return Trouble{"role", "write", "time-in-doubt", Gravity::kCovered,
                      "Too few machines agree on the time, so commands that set an expiry or meet a key that may have "
-                     "expired are refused. Start more machines, or check the clocks and run `tercet confirm-time`."};
+                     "expired are refused. Start more machines, let their time daemons sync the clocks, or check the "
+                     "clocks and run `tercet confirm-time`."};
     }
     const int64_t leap_ms = node.report.doubted_leap_ms;
     if (leap_ms == 0) continue;

@@ -301,13 +301,15 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
     const OwnedShard* owned = shards_.Find(shard);
     return owned != nullptr && owned->clock().started() ? std::optional(owned->clock().LoggedWall()) : std::nullopt;
   }
+  // A write that came just after a stall is not refused, since the time is back within a round trip.
+  bool StillLacksTime() { return !node_.clock.awaits_witnesses() && !Time().value_or(TimeOfDay()).known(); }
   void Queue(StagedWrite write, std::string_view entries) override {
     OwnedShard* owned = Route(write.shard);
     if (const Error* earlier = outcomes_.UnheardRefusal(write.slot)) {
       outcomes_.Refuse(write.slot, write.ticket, *earlier);
     } else if (owned == nullptr) {
       outcomes_.Refuse(write.slot, write.ticket, NotHere());
-    } else if (write.change && write.change->lacks_time) {
+    } else if (write.change && write.change->lacks_time && StillLacksTime()) {
       outcomes_.Refuse(write.slot, write.ticket, TimeUnknown());
     } else {
       owned->queue().Add(std::move(write), entries);

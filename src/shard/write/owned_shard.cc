@@ -165,15 +165,18 @@ bool OwnedShard::StampIfPast(const ShardTime& due) {
   return true;
 }
 
-// A read that meets a deadline that only may have passed is tried again.
+// A read that meets a deadline that only may have passed is tried again. Just after a stall that goes for any deadline,
+// since a TTL could not be worked out yet.
 ShardTime OwnedShard::OwnersTime(const Answer& /*answer*/) {
   ShardTime now = clock_.Read();
-  now.wall = std::max(now.wall, context_.node.clock.UnsureUpTo());
+  const ClusterClock& cluster = context_.node.clock;
+  now.wall = cluster.awaits_witnesses() ? ShardClock::kNever : std::max(now.wall, cluster.UnsureUpTo());
   return now;
 }
 
 void OwnedShard::LogTime(const ShardTime& due, Callback<Result<bool>> done) {
   if (!queue_.ready()) return done(Fail(Code::kUnavailable, batches_.WhyStalled().message));
+  if (due.wall != 0 && context_.node.clock.awaits_witnesses()) return done(Fail(TimeUnknown()));
   if (HasPassed(due.wall, context_.node.clock.UnsureUpTo())) {
     // That doubt may last for hours, so the next try must be refused only for deadlines that lie within it.
     if (context_.node.clock.MayHaveSlewed() > 0s) StampIfPast(due);

@@ -242,8 +242,14 @@ WriteQueue::Step WriteQueue::TryFirst(PendingWrites& writes) {
     RefuseFirst(writes, ReplyTooLarge());
     return Step::kGone;
   }
-  const auto in_doubt = [this](const Row& row) {
-    return row.live && row.ages() && row.expires_at <= context_.node.clock.UnsureUpTo();
+  // A busy machine may stall at any moment, and knows the time again a round trip later.
+  const auto has_deadline = [](const Row& row) { return row.live && row.ages(); };
+  if ((write.counts_from_now() || std::ranges::any_of(rows_, has_deadline)) && context_.node.clock.awaits_witnesses()) {
+    rows_.clear();
+    return AwaitTime(writes);
+  }
+  const auto in_doubt = [&](const Row& row) {
+    return has_deadline(row) && row.expires_at <= context_.node.clock.UnsureUpTo();
   };
   // That doubt may last for hours, and what has expired by the earliest time lies outside it.
   if (std::ranges::any_of(rows_, in_doubt) && context_.node.clock.MayHaveSlewed() > 0s) AgeRows();
