@@ -104,3 +104,14 @@ def test_the_archive_goes_on_though_some_shards_missed_a_leap_ahead_and_back(tmp
             return done.returncode == 0 and len(out.read_text().splitlines()) == 100
 
         wait_until(exported, what="a second that has the new keys")
+
+
+def test_a_stall_of_a_second_refuses_no_command_that_needs_the_time(tmp_path):
+    with Cluster(tmp_path / "cluster", write=1, shards=1) as cluster, Link((cluster.host, cluster.port)) as link:
+        cluster.wait_settled()
+        assert link.call("SET", "lasting", "v", "EX", 3600) == "OK"
+        cluster.pause("write-1")
+        link.send([("SET", "k", "v", "EX", 60), ("SET", "k", "w"), ("TTL", "lasting")])
+        time.sleep(1.05)
+        cluster.resume("write-1")
+        assert "the time is not known" not in str([link.reply() for _ in range(3)])

@@ -13,14 +13,44 @@ from clients.conftest import from_conda_forge
 from clients.gateway.crowd import is_fenced
 from clients.gateway.drivers import Driver, drivers
 from clients.gateway.test_libraries import await_failover, await_share
-from known.wire import Client, ask
+from known.wire import Client, Link, Refusal, ask, refusals
 from support.cluster import Cluster, reserve_ports, wait_until
 
 KEYS = [f"count{number}" for number in range(8)]
 
 
+class NamelessCounter:
+    """Stands in for a library's driver at the nodes, and does as docs/direct-clients.md says."""
+
+    def __init__(self, _command, seed):
+        self._seed = seed
+
+    def close(self):
+        pass
+
+    def _try(self, address, key):
+        with Link(address, 7) as link:
+            watched, old = link.pipeline([("WATCH", key), ("GET", key)])
+            for refusal in refusals([watched, old]):
+                return refusal
+            return link.pipeline([("MULTI",), ("SET", key, int(old or 0) + 1), ("EXEC",)])[-1]
+
+    def ask(self, _mode, keys):
+        address = self._seed
+        while True:
+            try:
+                reply = self._try(address, *keys)
+            except OSError as error:
+                return [str(error)]
+            if isinstance(reply, Refusal) and reply.startswith(("MOVED", "ASK")):
+                host, port = reply.split()[2].rsplit(":", 1)
+                address = host, int(port)
+            elif reply:  # An aborted EXEC is tried again.
+                return [reply if isinstance(reply, Refusal) else reply[0]]
+
+
 @contextmanager
-def counting(cluster, commands):
+def counting(cluster, commands, connect=Driver):
     """Yields a function that waits until every library has counted some more, and the list of their errors."""
     address, stop = (cluster.host, cluster.port), threading.Event()
     added, errors = {name: Counter() for name in commands}, []
@@ -40,7 +70,7 @@ def counting(cluster, commands):
 
     with ExitStack() as opened:
         pool = opened.enter_context(ThreadPoolExecutor(len(commands)))
-        started = {name: opened.enter_context(closing(Driver(command, address))) for name, command in commands.items()}
+        started = {name: opened.enter_context(closing(connect(each, address))) for name, each in commands.items()}
         opened.callback(stop.set)
         loops = [pool.submit(count, name, driver) for name, driver in started.items()]
         await_progress()
@@ -75,6 +105,11 @@ def test_directly_no_update_is_lost(tmp_path):
         with counting(cluster, dict.fromkeys("abc", drivers()["redis-py-debian:cluster"])) as (_, errors):
             pass
         assert errors == []
+        with counting(cluster, dict.fromkeys("abc"), NamelessCounter):
+            await_share(cluster, cluster.add("write"))
+        with counting(cluster, dict.fromkeys("abc"), NamelessCounter):
+            cluster.kill("write-2")
+            await_failover(cluster, "write-2")
 
 
 def transaction_after(break_connection, address):
