@@ -49,6 +49,19 @@ TEST_F(Stall, ACommandThatCameBeforeTheWitnessesIsServedAfterThem) {
   ExpectNoRefusals({"merge-1", "merge-2", "merge-3", "backup-1"}, 2ms);
 }
 
+TEST_F(Stall, ABackupsTtlWaitsForTheWitnessesToo) {
+  for (const std::string& node : cluster.Nodes(Role::kMerge))
+    world.SlowLink(cluster.host("backup-1"), cluster.host(node), {.delay = 100ms});
+  ASSERT_EQ(Say("SET lasting v EX 100"), "OK");
+  Client reader(cluster);
+  ASSERT_EQ(reader.Call("backup-1", {"READONLY"}).ToString(), "OK");
+  cluster.host("backup-1").Pause(true);
+  world.RunFor(1100ms);
+  cluster.host("backup-1").Pause(false);
+  const Reply reply = reader.Call("backup-1", {"TTL", "lasting"});
+  EXPECT_GE(reply.integer(), 98) << reply.ToString();
+}
+
 // There are too many machines for each poll to ask them all.
 struct CutOffFromMost : MovedClocks {
   CutOffFromMost() : MovedClocks({.shards = 1, .writes = 1, .merges = 18, .backups = 1}) {}

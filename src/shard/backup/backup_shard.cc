@@ -30,7 +30,7 @@ BackupShard::BackupShard(NodeContext& node, ShardId shard, ShardLog& log, Tops& 
       holder_(holder),
       archiver_(archiver),
       descent_(DescentOf(log)),
-      reads_(node.runtime, *this, node.reads),
+      reads_(node.runtime, node.clock, *this, node.reads),
       asking_readers_(node.runtime, kPatience,
                       [this](Query query, Instant deadline, AnswerCallback done) {
                         reads_.Add({std::move(query), deadline}, std::move(done));

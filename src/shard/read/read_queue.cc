@@ -1,6 +1,7 @@
 #include "shard/read/read_queue.h"
 
 #include "base/prefetch.h"
+#include "cluster/cluster_clock.h"
 #include "store/paging.h"
 #include "store/room.h"
 
@@ -41,8 +42,8 @@ ReadMemory::ReadMemory(Runtime& runtime)
     : large(runtime, runtime.Fitted(kLargeReadBytes),
             {Code::kOverloaded, "too many large reads are under way on this node"}, runtime.Fitted(kSpareReadBytes)) {}
 
-ReadQueue::ReadQueue(Runtime& runtime, Host& host, ReadMemory& memory)
-    : runtime_(runtime), host_(host), memory_(memory), ask_(runtime, [this] {
+ReadQueue::ReadQueue(Runtime& runtime, const ClusterClock& clock, Host& host, ReadMemory& memory)
+    : runtime_(runtime), clock_(clock), host_(host), memory_(memory), ask_(runtime, [this] {
         if (awaits_confirmation()) host_.AskForConfirmation();
       }) {}
 
@@ -167,6 +168,11 @@ void ReadQueue::OnFetched(uint64_t number, Result<Answer> answer) {
 void ReadQueue::Deliver(Entries::iterator read, Result<Answer> answer) {
   Entry& entry = read->second;
   ShardTime due = answer && !entry.as_logged ? DeadlinesIn(*answer, entry.query.shows_versions) : ShardTime();
+  // Just after a stall no TTL can be worked out, and the time is back within a round trip.
+  if (due.wall != 0 && clock_.awaits_witnesses()) {
+    Uncharge(entry);
+    return OnFetched(read->first, Fail(TimeUnknown()));
+  }
   if (IsTooLarge(answer) && !entry.as_logged && !entry.stamped_at) {
     due.wall = 1;  // Expired keys may be the cause.
   } else if (due == ShardTime() || !host_.OwnersTime(*answer).ReachesAnyOf(due)) {

@@ -8,6 +8,8 @@
 
 namespace tercet {
 
+class ClusterClock;
+
 // What all the reads of a node hold, before they have become replies.
 struct ReadMemory {
   explicit ReadMemory(Runtime& runtime);
@@ -51,7 +53,7 @@ class ReadQueue {
     virtual void LogTime(const ShardTime& due, Callback<Result<bool>> done) = 0;
   };
 
-  ReadQueue(Runtime& runtime, Host& host, ReadMemory& memory);
+  ReadQueue(Runtime& runtime, const ClusterClock& clock, Host& host, ReadMemory& memory);
 
   void Add(Read read, AnswerCallback done);
   // A Get whose value the listener has taken early, in this epoch. Every call has the same listener.
@@ -106,6 +108,7 @@ class ReadQueue {
   void Finish(Entries::iterator read, Result<Answer> answer);
 
   Runtime& runtime_;
+  const ClusterClock& clock_;
   Host& host_;
   ReadMemory& memory_;
   Entries reads_;

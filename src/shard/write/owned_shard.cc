@@ -23,7 +23,7 @@ OwnedShard::OwnedShard(WriteContext& context, ShardId shard)
       shard_(shard),
       log_(context.logs.Of(shard)),
       batches_(context, shard),
-      read_queue_(context.node.runtime, *this, context.node.reads),
+      read_queue_(context.node.runtime, context.node.clock, *this, context.node.reads),
       readers_(context.node.runtime, context.node.settings.request_timeout,
                [this](Query query, Instant deadline, AnswerCallback done) {
                  read_queue_.Add({std::move(query), deadline}, std::move(done));
@@ -165,18 +165,15 @@ bool OwnedShard::StampIfPast(const ShardTime& due) {
   return true;
 }
 
-// A read that meets a deadline that only may have passed is tried again. Just after a stall that goes for any deadline,
-// since a TTL could not be worked out yet.
+// A read that meets a deadline that only may have passed is tried again.
 ShardTime OwnedShard::OwnersTime(const Answer& /*answer*/) {
   ShardTime now = clock_.Read();
-  const ClusterClock& cluster = context_.node.clock;
-  now.wall = cluster.awaits_witnesses() ? ShardClock::kNever : std::max(now.wall, cluster.UnsureUpTo());
+  now.wall = std::max(now.wall, context_.node.clock.UnsureUpTo());
   return now;
 }
 
 void OwnedShard::LogTime(const ShardTime& due, Callback<Result<bool>> done) {
   if (!queue_.ready()) return done(Fail(Code::kUnavailable, batches_.WhyStalled().message));
-  if (due.wall != 0 && context_.node.clock.awaits_witnesses()) return done(Fail(TimeUnknown()));
   if (HasPassed(due.wall, context_.node.clock.UnsureUpTo())) {
     // That doubt may last for hours, so the next try must be refused only for deadlines that lie within it.
     if (context_.node.clock.MayHaveSlewed() > 0s) StampIfPast(due);
