@@ -86,6 +86,9 @@ class Impl final : public PosixRuntime {
     constexpr Duration kUnsynced = 16s;
     timex state{};
     if (adjtimex(&state) < 0 || state.maxerror * 1us >= kUnsynced) return std::nullopt;
+    // Many releases of ntpd start by setting both errors to 16, meant as seconds and taken as microseconds. The kernel
+    // then adds 500 to the bound each second, until the first sync replaces both.
+    if (state.esterror == 16 && state.maxerror % 500 == 16) return std::nullopt;
     return state.maxerror * 1us;
   }
 

@@ -1,5 +1,5 @@
 // For LD_PRELOAD: shifts the wall clock by the length, in days, of the file $CLOCK_AHEAD, less that of $CLOCK_BEHIND.
-// The kernel calls it synced while the file $CLOCK_SYNCED exists.
+// The kernel calls it synced while the file $CLOCK_SYNCED exists. If that is not empty, ntpd has only just started.
 // It allocates nothing, since jemalloc reads the clock while it starts. With libfaketime the program hangs.
 
 #include <stdlib.h>
@@ -22,6 +22,11 @@ int clock_gettime(clockid_t clock, struct timespec* now) {
 
 int adjtimex(struct timex* state) {
   const char* const synced = getenv("CLOCK_SYNCED");
-  state->maxerror = synced != NULL && access(synced, F_OK) == 0 ? 50000 : 16000000;
+  struct stat file;
+  state->maxerror = state->esterror = 16000000;
+  if (synced != NULL && stat(synced, &file) == 0) {
+    state->maxerror = file.st_size == 0 ? 50000 : 1016;
+    state->esterror = 16;
+  }
   return TIME_OK;
 }

@@ -72,7 +72,10 @@ def test_after_a_power_cut_keys_with_deadlines_wait_until_the_clocks_are_synced(
         restart(synced.unlink)
         cluster.wait_settled()
         assert "the time is not known" in link.call("GET", "k")
-        synced.touch()
+        synced.write_text("ntpd has started, and has heard no server yet")
+        time.sleep(3)
+        assert "the time is not known" in link.call("GET", "k")
+        synced.write_text("")
         wait_until(lambda: link.call("GET", "k") == b"v", what="the key")
 
 
