@@ -56,3 +56,23 @@ One build had all three parts switched off.
 | `ManyMachines.AnIdleOwnerKeepsItsTimeConfirmed` | Not run. It guards against a doubt in a healthy cluster |
 
 `test_clocks.py` repeats the power cut on real processes, with a preloaded `adjtimex`. No real time daemon was tried.
+
+## A try by a model that did not write it
+
+It ran real processes under a load of keys with deadlines, and compared the refusals with those of release 0.5.0.
+
+| Tried | Outcome |
+|---|---|
+| A roll from 0.5.0, node by node | No refusal, and no key gone early |
+| One of three machines down, then a stall and a restart of an owner | The same |
+| Five of nine machines and the controller frozen for 40 s | As the manual says. If an owner then stalls for a second, it refuses every relative expiry, and the archive has a hole, until most machines are back. That stays so |
+| All nodes stall for 1 s, 12 times | **Broke.** Release 0.5.0 refused nothing. Now every direct write to the slot was refused each time, plain ones too, and 4 of 12 `TTL`s through a gateway |
+| Reading what ntpd tells the kernel | **Broke.** Many releases start by setting the bound to 16 microseconds, where 16 s are meant. That ended the wait before any sync |
+
+A stall had become a silence at 1 s, but only the archive's writes waited for the witnesses. Now all commands that set or meet a deadline do.
+After that, none was refused, with 3 or 20 machines and with or without the archive. `Stall.*` and a test in `test_clocks.py` fail without it.
+
+The first fix passed in the simulator, and changed nothing for writes on real processes. A write is marked as lacking the time when it arrives, and is refused
+for that a round trip later. With fast links the witnesses had answered by then, so the wait was over and the old mark counted. The second test of `Stall` has such links.
+
+The start of ntpd is now told by its two numbers, which the test's `adjtimex` imitates. No real daemon was run.

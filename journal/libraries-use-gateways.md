@@ -39,3 +39,15 @@ A gateway's fence guesses which write is a repeat (A1), and a nameless direct cl
 The change took about 590 lines out of the program, and 1,300 out of the tests.
 
 Speed was not measured. A plain read or write has one lookup less, and each command one comparison more.
+
+## A try by a model that did not write it
+
+Nothing broke. On real processes it tried:
+
+- A name that was refused, emptied, sent inside `MULTI`, or followed by `RESET`. The node served no data after any.
+- redis-cli, redis-benchmark, the Prometheus exporter, and `tercet export` of both releases, at a node. All were served.
+- Gateways of 0.5.0 and of this release, in front of nodes of both.
+- As a `versioned-only` user, at a node and through both gateways: about 45 forms of other writes, and a transaction that was open when the rule came. None was applied.
+- In the same three places, 150 sets of versioned writes in four orders each, with repeats. They had the least and the greatest version, and deadlines that had passed. All orders left the same value, version and deadline.
+
+`test_directly_no_update_is_lost` had lost its resize and its kill along with the libraries that ran them. A nameless client runs them again.

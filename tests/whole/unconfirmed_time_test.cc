@@ -26,7 +26,8 @@ struct Stall : MovedClocks {
   Stall() : MovedClocks({.shards = 1, .writes = 1, .merges = 3, .backups = 1}) {}
 
   void ExpectNoRefusals(const std::vector<std::string>& distant, Duration delay) {
-    for (const std::string& node : distant) world.SlowLink(cluster.host("write-1"), cluster.host(node), {.delay = delay});
+    for (const std::string& node : distant)
+      world.SlowLink(cluster.host("write-1"), cluster.host(node), {.delay = delay});
     for (const auto& [line, reply] : {std::pair("SET k v EX 60", "OK"),
                                       {"EXPIRE lasting 60", "1"},
                                       {"INCR brief", "1"},
