@@ -19,6 +19,7 @@
 #include "cli/gateway/note_sender.h"
 #include "cli/gateway/siblings.h"
 #include "cli/gateway/socket_lookout.h"
+#include "posix/endpoint.h"
 #include "posix/host.h"
 #include "posix/huge_pages.h"
 #include "posix/tcp_network.h"
@@ -41,11 +42,18 @@ constexpr Duration kLongestStop = 4500ms;
 // Leaves room for the clients that the old process takes during a hand-over.
 constexpr uint64_t kIdGap = 1'000'000;
 
+// One spelling for each address, and the same for both of those to which "localhost" may lead.
+std::string CanonicalHost(const Address& listen) {
+  const auto endpoints = posix::Resolve(listen);
+  const std::string host = endpoints ? posix::ToAddress(endpoints->front()).host : listen.host;
+  return host == "::1" ? "127.0.0.1" : host;
+}
+
 resp::link::Reach ReachOf(const GatewayProcessOptions& options) {
   const Address listen = options.listen.value_or(Address());
   return {.kernel = posix::KernelId().value_or(0),
           .network = posix::NetworkId(),
-          .host = listen.host,
+          .host = options.listen ? CanonicalHost(listen) : "",
           .port = listen.port,
           .open = options.listen && !IsLoopback(listen.host),
           .has_socket = !options.socket_path.empty()};
