@@ -30,6 +30,9 @@ inline constexpr Duration kStreamGap = 2ms;
 // Every second gap ends a millisecond before the nodes' beat, for which the writes would wait in any case.
 inline void AfterStreamGap(Runtime& runtime, Task task) { AtNextBeat(runtime, kStreamGap, std::move(task), 1ms); }
 
+// About what a busy client costs beside its requests and replies.
+inline constexpr size_t kConnectionBytes = 8 * kKiB;
+
 // How the parts of a thread reach its sessions.
 class Switchboard {
  public:
@@ -98,9 +101,11 @@ struct Context {
   const size_t most_client_reply_bytes = std::min(resp::kMaxHeldReplyBytes, most_bytes / 8);
   const size_t most_client_request_bytes = std::min(resp::kMaxHeldRequestBytes, most_bytes / 8);
   size_t request_bytes = 0;
+  size_t order_bytes = 0;  // The part of those that is no longer input.
   size_t reply_bytes = 0;
   size_t ring_bytes = 0;
-  size_t reserved_bytes = 0;  // For the replies that are on their way.
+  size_t connection_bytes = 0;  // kConnectionBytes for each client.
+  size_t reserved_bytes = 0;    // For the replies that are on their way.
 
   bool MissedTicks() const { return now - ticked_at > 300ms; }
   Instant ThawedAt() const { return MissedTicks() && now - ticked_at > options.deadline / 2 ? now : thawed_at; }
@@ -110,14 +115,19 @@ struct Context {
   Duration Lag(Duration tick) const { return std::max({tick_gap - tick, now - ticked_at - tick, StoodStill()}); }
   bool RequestFits(size_t bytes) const { return bytes <= resp::kSmallBytes || request_bytes + bytes <= most_bytes; }
   bool ReplyFits(size_t bytes) const { return bytes <= resp::kSmallBytes || reply_bytes + bytes <= most_bytes; }
+  // How much of `most_bytes` pipelines may fill. Connections take their cost out of it, but leave half, so that a
+  // large idle pool does not end all pipelining.
+  size_t PipelineRoom() const { return most_bytes - std::min(connection_bytes, most_bytes / 2); }
+  // Whether there are so many that none should keep buffers between its calls.
+  bool has_large_pool() const { return connection_bytes >= most_bytes / 4; }
   // Input can be charged only once it is read. So one read takes a small part of what is free, and the rest waits in
   // the socket.
   size_t InputRoom() const {
     constexpr size_t kLeastRead = 4 * kKiB;
     constexpr size_t kParts = 16;
-    return std::max(kLeastRead, (most_bytes - std::min(most_bytes, request_bytes)) / kParts);
+    return std::max(kLeastRead, (PipelineRoom() - std::min(PipelineRoom(), request_bytes)) / kParts);
   }
-  bool has_room() const { return request_bytes < most_bytes && reply_bytes < most_bytes; }
+  bool has_room() const { return std::max(request_bytes, reply_bytes) < most_bytes && order_bytes < PipelineRoom(); }
 };
 
 inline constexpr std::string_view kRequestsFull = "OVERLOADED this gateway's memory for requests is full";

@@ -89,7 +89,9 @@ Verdict Gate::Decide(const Write& write) {
   for (;;) {
     if (const uint64_t version = fences_.version(); std::exchange(version_, version) != version) {
       near_.clear();
-      for (Fences::Fence& fence : fences_.all()) near_.push_back(&fence);
+      for (Fences::Fence& fence : fences_.all()) {
+        if (Matters(fence, now)) near_.push_back(&fence);
+      }
     }
     std::erase_if(near_, [this, now](const Fences::Fence* fence) { return !Matters(*fence, now); });
     Verdict worst = of_crash;

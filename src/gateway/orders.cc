@@ -36,7 +36,7 @@ Bytes ErrorReply(std::string_view error) {
   return Bytes(reply.Flatten());
 }
 
-Orders::~Orders() { context_.request_bytes -= request_bytes_; }
+Orders::~Orders() { ReleaseRequest(request_bytes_); }
 
 size_t Orders::held() const {
   size_t count = 0;
@@ -85,6 +85,7 @@ void Orders::Add(Bytes text, Slot slot, Order::Sort sort, uint8_t flags, std::un
   Order& order = Push();
   request_bytes_ += kOrderOverhead + text.size();
   context_.request_bytes += kOrderOverhead + text.size();
+  context_.order_bytes += kOrderOverhead + text.size();
   order.text = RequestTexts::Takes(text.view()) ? Bytes(nullptr, texts_.Copy(text.view(), sequence)) : std::move(text);
   order.question = std::move(question);
   order.slot = slot;
@@ -165,6 +166,7 @@ uint64_t Orders::Unfinished(uint64_t sequence) {
 void Orders::ReleaseRequest(size_t bytes) {
   request_bytes_ -= bytes;
   context_.request_bytes -= bytes;
+  context_.order_bytes -= bytes;
 }
 
 void Orders::Finish(Order& order, Bytes reply) {
@@ -367,10 +369,9 @@ void Orders::Advance(Stream* output, bool news) {
   Deliver(output);
   written_.OnAnswered(head_);
   ReleaseRequest(texts_.Release(head_));
-  if (ring_.ShrinkIfCrowded(head_, tail_)) {
-    if (lanes_.empty()) lanes_ = {};
-    Shrink();
-  }
+  const bool shrunk = ring_.ShrinkIfCrowded(head_, tail_);
+  if (shrunk && lanes_.empty()) lanes_ = {};
+  if (shrunk || context_.has_large_pool()) Shrink();
   FitWindow();
   room_.NoteUnsent(output != nullptr ? output->queued_bytes() : 0);
   if (!cramped_.empty()) Uncramp();

@@ -60,7 +60,7 @@ class ReplyRoom {
   // Whether one client may hold that much.
   bool IsShare(size_t bytes) const {
     return bytes <= context_.most_client_reply_bytes &&
-           context_.reply_bytes + context_.reserved_bytes + kShares * bytes <= context_.most_bytes;
+           context_.reply_bytes + context_.reserved_bytes + kShares * bytes <= context_.PipelineRoom();
   }
   bool Fits(uint8_t room) const { return IsShare(held_bytes_ + reserved_bytes_ + unsent_bytes_ + BytesOf(room)); }
 

@@ -25,6 +25,7 @@ Session::Session(Context& context, SessionId id, Accounts& accounts, LocalComman
       trusted_at_(context.now),
       progress_at_(context.now) {
   ++context_.shared.connections;
+  itself_.Set(context_.connection_bytes, kConnectionBytes);
   stream_->ExpectCopies(0);
   stream_->SetHandler(this);
 }

@@ -85,6 +85,7 @@ class Session final : StreamHandler {
   uint64_t consumed_ = 0;
   uint64_t received_ = 0;
   uint64_t refused_end_ = 0;  // Of the input that was held behind a refusal at the door.
+  resp::Charge itself_;
   resp::Charge input_;
   resp::Charge output_;
   resp::Charge pinned_;

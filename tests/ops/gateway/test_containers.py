@@ -2,8 +2,6 @@
 
 import os
 import re
-import resource
-import selectors
 import signal
 import socket
 import stat
@@ -15,6 +13,7 @@ from pathlib import Path
 import pytest
 
 from ops.gateways import SHAPE, Client, seed
+from ops.pools import allow_many_files, peak_mib_under_pool, writes
 from support.cluster import TERCET, Cluster, wait_until
 
 AS_ROOT = [] if os.geteuid() == 0 else ["--map-root-user"]
@@ -99,6 +98,14 @@ def test_a_restart_that_forgets_everything_runs_no_repeat_and_no_half_transactio
     wait_until(lambda: writer.ask("INCR visits") == ":2", what="writes to be taken again")
     assert thinker.ask("INCR {a}to").startswith("-UNCERTAIN")
     assert [watcher.ask(command)[:4] for command in ("MULTI", "SET k 1", "EXEC")] == ["+OK", "+QUE", "-UNC"]
+
+
+def test_another_spelling_of_its_address_hides_no_crash(pod):
+    first = pod.start(pod.port)
+    assert Client(pod.address).ask("INCR visits") == ":1"
+    end(first, signal.SIGKILL)
+    pod.start(f"--listen=localhost:{pod.address[1]}")
+    assert Client(("localhost", pod.address[1])).ask("INCR visits").startswith("-UNCERTAIN")
 
 
 def test_nodes_that_restart_too_still_know_of_the_crash(pod):
@@ -187,32 +194,19 @@ def test_it_serves_old_and_new_connections_through_the_delay_of_a_stop(pod):
     assert end(container, signal.SIGTERM) == 0
 
 
-def test_it_keeps_to_its_memory_while_a_large_pool_pipelines(pod):
+@pytest.mark.parametrize("connections", [2000, 4000])
+def test_it_keeps_to_its_memory_while_a_large_pool_pipelines(pod, connections):
     """A container of 128 MiB gives it this --memory."""
-    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-    status = Path(f"/proc/{first_process(pod.start(pod.port, '--memory=64MiB'))}/status")
-    depth, rounds, peak = 100, 2, 0
-    with selectors.DefaultSelector() as selector:
-        for number in range(2000):
-            link = Client(pod.address).socket
-            link.setblocking(False)
-            batch = f"*3\r\n$3\r\nSET\r\n$5\r\n{number:05}\r\n$1000\r\n{'x' * 1000}\r\n".encode() * depth
-            selector.register(link, selectors.EVENT_READ | selectors.EVENT_WRITE,
-                              {"unsent": memoryview(batch * rounds), "replies": b""})
-        while selector.get_map():
-            ready = selector.select(30)
-            assert ready
-            peak = max(peak, int(status.read_text().split("RssAnon:")[1].split()[0]) >> 10)
-            for key, events in ready:
-                link, state = key.fileobj, key.data
-                if events & selectors.EVENT_WRITE:
-                    state["unsent"] = state["unsent"][os.write(key.fd, state["unsent"]):]
-                    if not state["unsent"]:
-                        selector.modify(link, selectors.EVENT_READ, state)
-                if events & selectors.EVENT_READ:
-                    state["replies"] += (received := os.read(key.fd, 1 << 16))
-                    assert received
-                    if state["replies"].count(b"\n") == depth * rounds:
-                        assert state["replies"] == b"+OK\r\n" * depth * rounds
-                        selector.unregister(link)
-    assert peak <= 128
+    allow_many_files()
+    pid = first_process(pod.start(pod.port, "--memory=64MiB"))
+    assert peak_mib_under_pool(pid, pod.address, connections, writes(1000, 400_000 // connections)) <= 128
+
+
+def test_it_keeps_to_its_memory_while_a_large_pool_reads(pod):
+    allow_many_files()
+    pid, value = first_process(pod.start(pod.port, "--memory=64MiB")), "x" * 1000
+    writer, keys = Client(pod.address), [f"{number:03}" for number in range(100)]
+    assert {writer.ask(f"SET {key} {value}") for key in keys} == {"+OK"}
+    batch = "".join(f"*2\r\n$3\r\nGET\r\n$3\r\n{key}\r\n" for key in keys * 3).encode()
+    replies = f"$1000\r\n{value}\r\n".encode() * 3 * len(keys)
+    assert peak_mib_under_pool(pid, pod.address, 4000, lambda _: (batch, replies)) <= 128
