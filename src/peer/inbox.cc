@@ -20,7 +20,8 @@ std::pair<FrameHeader, Bytes> ReplyFrame(CallId call, const Result<Bytes>& reply
 }  // namespace
 
 void Inbox::Handle(MessageType type, Handler handler) {
-  TERCET_CHECK(handlers_.emplace(type, std::move(handler)).second);
+  TERCET_CHECK(!handlers_.contains(type));
+  handlers_.emplace(type, std::move(handler));
 }
 
 void Inbox::Receive(Link* link, const Process& from, const FrameHeader& header, const Bytes& body) {

@@ -22,7 +22,8 @@ void VisitInAnyOrder(std::span<const std::string_view> batches, const OnEntry& o
   std::array<std::string_view, 16> walks;
   for (bool more = true; std::exchange(more, false);) {
     for (std::string_view& walk : walks) {
-      if (!walk.empty()) TERCET_CHECK(VisitFirst(walk, kSkipStamps, on_entry));
+      const bool understood = walk.empty() || VisitFirst(walk, kSkipStamps, on_entry);
+      TERCET_CHECK(understood);
       for (; walk.empty() && !batches.empty(); batches = batches.subspan(1)) walk = batches.front();
       if (walk.empty()) continue;
       PrefetchLine(walk.data());

@@ -441,7 +441,8 @@ void ShardTop::SetRuns(Runs runs) {
   LogIndex newer_begins = applied_;
   for (const auto& run : runs) {
     const RunInfo& info = run->info();
-    TERCET_CHECK(info.WellFormed() && info.upto <= std::exchange(newer_begins, info.after));
+    TERCET_CHECK(info.WellFormed() && info.upto <= newer_begins);
+    newer_begins = info.after;
     bytes += DiskBytes(info);
     filter_bytes += run->filter_bytes();
   }

@@ -190,7 +190,8 @@ std::vector<Entry> MergeKeepingFirst(const std::vector<std::span<const Entry>>& 
   merged.reserve(most);
   for (MergedCursor cursor(std::move(pointers), false); cursor.valid();) {
     merged.push_back(cursor.source().rest.front());
-    TERCET_CHECK(cursor.Next());
+    const Result<> moved = cursor.Next();
+    TERCET_CHECK(moved);
   }
   return merged;
 }

@@ -102,7 +102,8 @@ void Batches::Doubt(const Batch& batch, uint64_t number) {
 }
 
 void Batches::Settle(const Batch& batch) {
-  TERCET_CHECK(settled_++ < flushed_ && batch.entries.size() <= logged_bytes_);
+  TERCET_CHECK(settled_ < flushed_ && batch.entries.size() <= logged_bytes_);
+  ++settled_;
   logged_bytes_ -= batch.entries.size();
   context_.budget.Settle(batch.entries.size());
   context_.group_commit.OnSettled();

@@ -42,7 +42,8 @@ void GroupCommit::OnDue() {
 }
 
 void GroupCommit::OnSettled() {
-  TERCET_CHECK(in_flight_-- > 0);
+  TERCET_CHECK(in_flight_ > 0);
+  --in_flight_;
   FlushIfCommitted();
 }
 

@@ -79,7 +79,8 @@ void OpenBatches::Enter(ShardId shard, Ticket ticket, std::string_view entries) 
 
 void OpenBatches::CloseAll() {
   for (const ShardId shard : shards_) {
-    TERCET_CHECK(batches_[std::exchange(lines_[shard].open, ShardLine::kNone)].tickets.empty());
+    TERCET_CHECK(batches_[lines_[shard].open].tickets.empty());
+    lines_[shard].open = ShardLine::kNone;
   }
   // Spares go one at a time, so that one small flush does not cost the next large one all its memory.
   if (batches_.size() > kAlwaysKeptBatches + 2 * shards_.size()) batches_.pop_back();

@@ -21,7 +21,11 @@ namespace tercet {
 class HeldSlots {
  public:
   void Hold(Slot slot) { ++lanes_[slot % lanes_.size()]; }
-  void Release(Slot slot) { TERCET_CHECK(lanes_[slot % lanes_.size()]-- > 0); }
+  void Release(Slot slot) {
+    auto& holds = lanes_[slot % lanes_.size()];
+    TERCET_CHECK(holds > 0);
+    --holds;
+  }
   bool MayHold(Slot slot) const { return lanes_[slot % lanes_.size()] > 0; }
   const void* AddressOf(Slot slot) const { return &lanes_[slot % lanes_.size()]; }
 
