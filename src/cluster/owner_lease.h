@@ -9,16 +9,10 @@
 
 #include "base/hash.h"
 #include "cluster/placement.h"
+#include "cluster/safety_times.h"
 #include "runtime/runtime.h"
 
 namespace tercet {
-
-// By the owner's clock, from when it asked.
-inline constexpr Duration kOwnerLease = 16min;
-// A leader renews leases only this long after etcd last vouched for its term.
-inline constexpr Duration kLongestLeaderOverlap = 20s;
-// By a controller's clock, from when it answered. It covers that overlap, and clocks that are each 2% off.
-inline constexpr Duration kOwnerLeaseWait = 17min;
 
 // For each shard, the highest epoch number that a salvage has given up. They only ever rise.
 struct SalvageMarks {

@@ -14,20 +14,9 @@
 #include <algorithm>
 #include <cstdint>
 
-#include "base/units.h"
+#include "cluster/safety_times.h"
 
 namespace tercet {
-
-// A backup looks each second and an owner asks twice a second, so even the shortest outlasts a few slow looks.
-inline constexpr Duration kShortestSourceLease = 10s;
-inline constexpr Duration kLongestSourceLease = 1h;
-
-// By the follower's clock, from when its fence was in the place.
-constexpr Duration SourceLeaseWait(Duration lease) { return lease + lease / 16; }
-
-// The margin covers a source whose clocks run 2% slow, and a follower whose clock runs 2% fast.
-static_assert(SourceLeaseWait(kShortestSourceLease) * 98 > kShortestSourceLease * 102);
-static_assert(SourceLeaseWait(kLongestSourceLease) * 98 > kLongestSourceLease * 102);
 
 // A length of zero means no lease, and so counts as the longest.
 constexpr uint64_t ShorterLease(uint64_t a_ms, uint64_t b_ms) {

@@ -2,11 +2,11 @@
 
 #include "base/slot.h"
 
+#include "cluster/safety_times.h"
+
 namespace tercet::gateway {
 namespace {
 
-// The promise is 2 s. It is kept by this machine's clock, so a backup whose clocks have stood still can't break it.
-constexpr Duration kFreshFor = 1800ms;
 constexpr Duration kShunned = 1s;
 constexpr uint8_t kBackupFlags = link::kFromBackup | link::kLocal;
 

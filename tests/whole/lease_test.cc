@@ -126,7 +126,7 @@ TEST_F(Lease, AMajorityWithoutEtcdRenewsItAndAMinorityDoesNot) {
 
   CutPowerOf({"control-2"});
   world.RunFor(5min + 30s);
-  EXPECT_THAT(cluster.Status().error().message, HasSubstr("stops serving in 10"));
+  EXPECT_THAT(cluster.Status().error().message, HasSubstr("stops serving in 9.9"));
   world.RunFor(11min);
   EXPECT_FALSE(OwnerTakesWrites());
   Start("control-3");

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/safety_times.h"
 #include "shard/common/recall.h"
 #include "shard/common/timely_read.h"
 #include "top/stock_ceiling.h"
@@ -9,8 +10,6 @@
 namespace tercet {
 namespace {
 
-// The promise is 2 s. The margin is for clocks that run at different speeds.
-constexpr Duration kProofLife = 1800ms;
 constexpr Duration kProofRenewal = 250ms;
 // A read that the backup can't answer in this time is better sent to the owner.
 constexpr Duration kPatience = 500ms;
@@ -135,7 +134,7 @@ ReadBatcher* BackupShard::BatcherFor(const ReadMode& mode) {
   if (!mode.local_since || !proof_ || proof_->asked <= *mode.local_since || top_->applied() < mode.at_least)
     return &asking_readers_;
   const Instant now = node_.runtime.Now();
-  if (ProofAge(now) >= kProofLife) return &asking_readers_;
+  if (ProofAge(now) >= kFreshFor) return &asking_readers_;
   if (now - last_asked_ > kProofRenewal) AskForConfirmation();
   return &proved_readers_;
 }
