@@ -138,7 +138,7 @@ TEST_F(SettingsOfAnEarlierRelease, TheUpgradeKeepsThem) {
   cluster.shape().settings.backup_copies = 2;  // Only a controller's counted.
   RollForward();
   EXPECT_THAT(Keep(2min).error().message, HasSubstr("tercet upgrade"));
-  EXPECT_EQ(cluster.Upgrade().value(), "The cluster is now at version 4.");
+  EXPECT_EQ(cluster.Upgrade().value(), "The cluster is now at version 5.");
   EXPECT_EQ(Get("direct_clients").at("value"), true);
   EXPECT_EQ(Get("backup_copies").at("value"), 1);
   ExpectKeptFor(kKeep);
