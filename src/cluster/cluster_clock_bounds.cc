@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "cluster/cluster_clock.h"
 
 namespace tercet {
@@ -32,6 +33,8 @@ UnixMs ClusterClock::Steady() const {
 
 std::optional<UnixMs> ClusterClock::Latest() const {
   if (!times_ || unbounded() || MayHaveStoodStill() || Unwitnessed() > 0s) return std::nullopt;
+  // Every doubt moves the bounds apart, so the earliest time never exceeds the latest.
+  TERCET_CHECK(times_->dissent.reached <= 0s && times_->dissent.not_passed >= 0s);
   return ToNow(*latest_zero() + times_->dissent.not_passed + MayHaveSlewed());
 }
 

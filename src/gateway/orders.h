@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "base/check.h"
 #include "base/ring.h"
 #include "gateway/outage_clock.h"
 #include "gateway/outlet.h"
@@ -24,6 +25,9 @@ namespace tercet::gateway {
 // later write of the lane, and the lane starts again when all have come back. A write waits for the reads before it, as
 // they may have to be repeated. If its own reply is lost it is in doubt, and is sent again for the owner to look
 // for its receipt first.
+//
+// Invariant (lanes): a lane uses one link at a time, and sends nothing past an order that was turned back. Only a link
+// keeps requests in order, so otherwise an older write could land on a newer one.
 //
 // A run of nothing but writes, or of reads from owners, needs no lanes while each order is sent at once and the routes
 // stay the same. Anything else first puts those orders in lanes.
@@ -113,6 +117,7 @@ class Orders {
     bool cramped = false;   // It is in `cramped_`.
 
     void Carry(const Order& sent) {
+      TERCET_CHECK(under_way == 0 || (link == sent.link && !stopped));
       link = sent.link;
       ++under_way;
       if (!sent.writes()) ++reads_under_way;

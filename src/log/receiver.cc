@@ -41,7 +41,8 @@ void Receiver::Take(const Process& from, Arrival& arrival) {
   Track& track = context_.tracks[shard];
   const bool next = track.part != Track::Part::kNone && track.part != Track::Part::kOwner &&
                     record.epoch() == track.epoch && index == track.last + 1;
-  const bool plain = record.kind() == RecordKind::kWrites && track.commit != 0 && progress.covered <= track.covered;
+  const bool plain = record.kind() == RecordKind::kWrites && track.commit != 0 && progress.covered <= track.covered &&
+                     progress.commit <= index;
   if (!next || !plain || (track.votes() && context_.store.wal().nearly_full())) {
     const Record kept = record.Keeping(*run);
     return log_of_(shard).OnAppend(from, {shard, record.epoch(), index, progress.commit, progress.covered}, &kept);
@@ -52,6 +53,7 @@ void Receiver::Take(const Process& from, Arrival& arrival) {
   const bool straight = track.consumer == nullptr || (progress.commit >= index && track.InStep(index));
   if (!straight) log_of_(shard).Offer(record.Keeping(*run));
   track.commit = std::max(track.commit, progress.commit);
+  track.CheckOrder();
   if (!straight) return log_of_(shard).Pump();
   if (track.consumer == nullptr) return;
   record.ExpandInto(expanded_);

@@ -247,7 +247,8 @@ void ShardLog::OnAppend(const Process& from, const Append& append) {
 }
 
 void ShardLog::OnAppend(const Process& from, const Append& append, const Record* record) {
-  if (record != nullptr && record->kind() == RecordKind::kMemory)
+  const bool bad_record = record != nullptr && (record->kind() == RecordKind::kMemory || record->index() > append.last);
+  if (bad_record || !Track::InOrder(append.covered, append.commit, append.last))
     return context_.runtime.Count("log.bad_record_received");
   if (!follower_ || follower_->epoch() != append.epoch) {
     if (record != nullptr && record->kind() == RecordKind::kOpen) {

@@ -74,6 +74,8 @@ class Runtime {
   virtual void Halt(std::string_view why) = 0;
   // False in production. The simulator makes it true at times, to send the caller down a rare but legal path.
   virtual bool Chaos(std::string_view site) = 0;
+  // Nothing in production. The simulator checks each record that an owner commits against what the disks have synced.
+  virtual void OnCommit(std::string_view /*record*/) {}
 
   // What becomes of a limit on requests, replies or a backlog. They all shrink alike where memory is short.
   uint64_t Fitted(uint64_t limit) const { return limit * memory_per_mille_ / 1000; }

@@ -23,7 +23,11 @@ void Content::Truncate(uint64_t size) {
   bytes_.resize(size);
 }
 
-void Content::Sync() {
+void Content::Sync(const WriteSink& on_durable) {
+  for (const Change& change : changes_) {
+    if (on_durable && change.state == State::kUnsynced && change.offset < bytes_.size())
+      on_durable(change.offset, std::string_view(bytes_).substr(change.offset, change.size));
+  }
   const auto abandoned = std::ranges::find(changes_, State::kAbandoned, &Change::state);
   changes_.erase(changes_.begin(), abandoned);
   for (Change& change : changes_) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -8,6 +9,8 @@
 #include "sim/random.h"
 
 namespace tercet::sim {
+
+using WriteSink = std::function<void(uint64_t offset, std::string_view bytes)>;
 
 // The bytes of one file as reads see them, and enough about its unsynced writes to take them back.
 class Content {
@@ -20,7 +23,8 @@ class Content {
 
   void Write(uint64_t offset, std::string_view bytes);
   void Truncate(uint64_t size);
-  void Sync();
+  // `on_durable`, if set, gets each write that this makes durable.
+  void Sync(const WriteSink& on_durable = {});
   // As on Linux, the writes so far may stay readable, yet no later sync makes them durable.
   void FailSync();
   // Keeps, loses or tears each write that is not durable. A sector is written whole or not at all.

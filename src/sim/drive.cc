@@ -101,7 +101,7 @@ class Drive::Handle final : public File {
   }
 
   Result<> Sync() override {
-    return ReachDevice().map([this] { inode_->content.Sync(); });
+    return ReachDevice().map([this] { inode_->content.Sync(drive_.on_durable_); });
   }
 
   Result<uint64_t> Size() override { return size(); }

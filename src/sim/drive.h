@@ -54,6 +54,8 @@ class Drive final : public Disk {
   Result<std::vector<std::string>> List(const std::string& path) override;
   Result<DiskSpace> Space() override;
 
+  // `sink` gets each write to any file once a sync has made it durable.
+  void WatchSyncs(WriteSink sink) { on_durable_ = std::move(sink); }
   DiskFaults& faults() { return faults_; }
   // Those that processes have made on their event loops. ProcessDisk counts them.
   uint64_t& loop_syncs() { return loop_syncs_; }
@@ -110,6 +112,7 @@ class Drive final : public Disk {
 
   Random random_;
   DiskFaults faults_;
+  WriteSink on_durable_;
   std::set<std::string> folders_;
   Names names_;
   Names durable_names_;

@@ -31,6 +31,7 @@ struct Surroundings {
   std::optional<Severity> log_from;
   bool chaos = false;
   std::map<std::string, bool, std::less<>> forced_chaos;
+  std::function<void(std::string_view)> on_commit;
 };
 
 // A machine's wall clock, which outlasts its processes.
@@ -61,6 +62,9 @@ class Process final : public Runtime {
   void Log(Severity severity, std::string_view text) override;
   void Halt(std::string_view why) override;
   bool Chaos(std::string_view site) override { return surroundings_.Chaos(site); }
+  void OnCommit(std::string_view record) override {
+    if (loop_.alive() && surroundings_.on_commit) surroundings_.on_commit(record);
+  }
 
   Loop& loop() { return loop_; }
   Workers& workers() { return workers_; }

@@ -195,6 +195,8 @@ void World::ResetConnections(const Host& a, const Host& b) {
   }
 }
 
+void World::WatchCommits(std::function<void(std::string_view)> sink) { impl_->on_commit = std::move(sink); }
+
 void World::SetChaos(bool on) { impl_->chaos = on; }
 
 void World::ForceChaos(const std::string& site, bool fires) { impl_->forced_chaos[site] = fires; }

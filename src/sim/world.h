@@ -121,6 +121,9 @@ class World {
   // Makes one site always or never fire.
   void ForceChaos(const std::string& site, bool fires);
 
+  // `sink` gets each record that any process commits.
+  void WatchCommits(std::function<void(std::string_view record)> sink);
+
   // Summed over all processes, ended ones too.
   Counters counters() const;
   uint64_t counter(std::string_view name) const;

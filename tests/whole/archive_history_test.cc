@@ -73,6 +73,7 @@ class ArchiveHistory : public SalvageScript {
     return copy;
   }
   void StartFrom(const ColdCopy& copy) {
+    cluster.commits().ExcuseForks();
     StopAndCopy();
     cluster.etcd().RollBack(copy.etcd);
     for (const auto& [name, image] : copy.disks) {

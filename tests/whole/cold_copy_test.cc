@@ -17,6 +17,7 @@ class Copy : public Script {
     for (ShardId shard = 0; shard < cluster.shape().shards; ++shard) Put(cluster.TagIn(shard), value);
   }
   void TakeCopy() {
+    cluster.commits().ExcuseForks();
     for (const std::string& name : cluster.Nodes()) disks[name] = cluster.host(name).drive().Save();
     sim::FakeEtcd::Image image = cluster.etcd().Snapshot();
     std::erase_if(image.keys, [](const auto& item) { return item.first.starts_with(control::kElectionPrefix); });

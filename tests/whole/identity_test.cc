@@ -315,6 +315,7 @@ TEST_F(SharedHost, AMachineIsInTheZoneThatMostOfItsNodesAreGiven) {
 }
 
 TEST_F(SharedHost, AMachineWhoseNodesDisagreeMakesNoSecondZone) {
+  cluster.commits().ExcuseZones();
   zones = {{"write-1", "hall-b"}, {"merge-1", "hall-b"}, {"backup-1", "hall-a"}};
   cluster.edit_flags = [on_the_host = cluster.edit_flags](NodeOptions& options) {
     options.zone = "hall-a";

@@ -47,6 +47,7 @@ bool ChainWriter::Leads(const std::optional<ChainWriter>& found) const {
 
 bool ChainWriter::Take(const Record& record) {
   TERCET_CHECK(record.index() == next());
+  TERCET_CHECK(body_.empty() || record.epoch() >= taken_.epoch);  // Otherwise `taken_` may be as the place had it.
   if (const std::optional<Manifest> manifest = ManifestIn(record)) {
     // A restore has changed the shard in a way that the log does not hold.
     if (manifest->restoration.loaded > chain_.after) return false;
@@ -74,6 +75,7 @@ bool ChainWriter::Take(const Record& record) {
 }
 
 std::pair<Section, std::string> ChainWriter::Cut(const LogName& name) {
+  TERCET_CHECK(has_section());
   if (name.time >= waypoints_.back().time + kWaypointEveryMs) waypoints_.push_back({cut_, name.time});
   const Section section{
       shard_, chain_.id, std::exchange(cut_, taken_.index), taken_, std::exchange(last_object_, name), body_.size()};

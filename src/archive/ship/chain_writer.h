@@ -8,6 +8,9 @@ namespace tercet::archive {
 
 // The end of a chain that is being written: the records that wait for the next log object, and how far the place has
 // them. It does no I/O.
+//
+// Invariant (chains): each section begins where the last one ended, and the epochs of its records never fall. A reader
+// replays sections with no other account of the log, so a gap or a record of a deposed owner would pass unseen.
 class ChainWriter {
  public:
   // A new chain, with no base yet.

@@ -195,6 +195,8 @@ std::optional<Opening> ContinueFromFurthest(const SealedEpoch& parent, const Pla
   Opening opening{next, LineageOf(parent, account, checkpoint.covered),
                   std::max({on_two, opened, account.committed, checkpoint.covered}), checkpoint};
   opening.lineage.spans.push_back(SpanOf(next, account.end + 1));
+  TERCET_CHECK(std::ranges::all_of(parent.replies,
+                                   [&](const auto& reply) { return reply.second.commit <= opening.index() - 1; }));
   return opening;
 }
 

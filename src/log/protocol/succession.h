@@ -9,6 +9,13 @@
 #include "log/protocol/messages.h"
 
 // The rules of the epoch change: when enough nodes are sealed, and where the log then ends. They do no I/O.
+//
+// Invariant (succession): but for a salvage, an opening follows a fenced epoch, and keeps every commit of that epoch.
+//
+// A commit is on two of an epoch's three members, and a sealed member syncs no more of that epoch. So once two are
+// sealed, the old owner finds no second copy for a new record, though it may run on and know nothing of the change.
+// And those two include one that has each earlier commit, so the furthest of their ends is past them all. No clock
+// takes part in this. The other cases below are for members that have restarted, and may have lost their disks.
 
 namespace tercet {
 

@@ -252,6 +252,10 @@ void Candidate::Decide() {
     opening = Successor(proposal_.waiver);
   }
   if (!opening) return;
+  if (!salvages() && from != epochs_.end()) {
+    TERCET_CHECK(proposal_.waiver != Waiver::kNone || Fences(from->second));
+    TERCET_CHECK(!FallsShort(from->second, *opening, bystanders_.reached()));
+  }
   opening->salvaged = salvages();
   decided_ = true;
   hooks_.on_decided(std::move(*opening));

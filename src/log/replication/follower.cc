@@ -73,6 +73,7 @@ void Follower::OnAppend(const Append& append, const Record* record) {
     round_ = append.round;
     ack_.Request();
   }
+  track_.CheckOrder();
   if (gap) Advance();
   if (append.answered != 0) questions_.Finish(append.answered);
 }
@@ -153,6 +154,7 @@ void Follower::Advance() {
   if (held > track_.held || (track_.whole >= held) != was_complete) ack_.Request();
   track_.held = held;
   if (track_.held >= track_.last) track_.stored = track_.last;
+  track_.CheckOrder();
 
   if (context_.store.wal().backlog_bytes() > kCalmBacklogBytes || StandsAside()) return;
   if (track_.held < track_.last && !fetching_tail_) {

@@ -148,9 +148,11 @@ void Sequencer::CommitOldest(Track& track) {
   lead.commit = index;
   if (record.kind() == RecordKind::kInstall) lead.covered = Decode<Checkpoint>(record.body()).value().covered;
   TERCET_CHECK(lead.covered <= index);
+  context_.runtime.OnCommit(record.bytes().view());
 
   if (lead.audience->spare != nullptr && lead.sent_to_spare < index) {
-    TERCET_CHECK(std::exchange(lead.sent_to_spare, index) + 1 == index);
+    TERCET_CHECK(lead.sent_to_spare + 1 == index);
+    lead.sent_to_spare = index;
     Send(track, *lead.audience->spare, record, Priority::kLate);
   }
   for (Outbox::Queue* queue : lead.audience->voteless) Send(track, *queue, record, Priority::kLate);
@@ -161,6 +163,7 @@ void Sequencer::CommitOldest(Track& track) {
   } else {
     lead.leader->OnCommitted(record);
   }
+  track.CheckOrder();
   listener_.OnCommitted(record.shard(), record);
   if (record.kind() == RecordKind::kActive) {
     context_.news.insert(record.shard());

@@ -31,7 +31,9 @@ struct Uncommitted {
 // All that a record of writes touches of one shard's log, in a row of a flat array. The sequencer and the receiver move
 // it on. The shard's Leader, Follower and LogReader deal with whatever is not simply the next record.
 //
-// Invariants: covered <= commit <= last, and held <= last. For an owner, commit <= on_two <= last.
+// Invariant (positions): covered <= commit <= last, and held <= last. For an owner, commit <= on_two <= last. A log is
+// trimmed up to `covered` and applied up to `commit`, and `held` is acknowledged. So out of this order a node would
+// drop or show a record that may yet be replaced, or count as a copy of one that it lacks.
 struct alignas(kCacheLineBytes) Track {
   enum class Part : uint8_t {
     kNone,  // It has joined no epoch, or is sealed.
@@ -51,6 +53,12 @@ struct alignas(kCacheLineBytes) Track {
     LogIndex sent_to_spare = 0;
     std::array<LogIndex, Audience::kMostMembers> held{};
   };
+
+  // Until an epoch's first commit, its owner announces the `covered` of an earlier one, which no follower takes.
+  static bool InOrder(LogIndex covered, LogIndex commit, LogIndex last) {
+    return commit == 0 || (covered <= commit && commit <= last);
+  }
+  void CheckOrder() const { TERCET_CHECK(InOrder(covered, commit, last) && held <= last); }
 
   bool votes() const { return part >= Part::kMember; }
   bool serves() const { return lead.leader != nullptr && lead.commit != 0; }

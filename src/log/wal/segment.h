@@ -93,7 +93,8 @@ bool PassRecords(SegmentId segment, const Bytes& chunk, size_t at, const Locate&
 // Scans a segment of the present format, a window at a time.
 class SegmentScanner {
  public:
-  SegmentScanner(SegmentId segment, size_t file_bytes) : segment_(segment), file_bytes_(file_bytes) {}
+  SegmentScanner(SegmentId segment, size_t file_bytes, size_t offset = 0)
+      : segment_(segment), file_bytes_(file_bytes), offset_(offset) {}
 
   // `window` is the file from offset() on. Passes on the records of every good chunk that ends in it.
   Result<> Scan(std::string_view window, RecordSink& on_record);
@@ -106,7 +107,7 @@ class SegmentScanner {
  private:
   const SegmentId segment_;
   const size_t file_bytes_;
-  size_t offset_ = 0;
+  size_t offset_;
   size_t wanted_bytes_ = 0;
   SegmentScan scan_{.reusable = true};
 };

@@ -136,8 +136,10 @@ void ReadQueue::Fetch(Entries::iterator read, ByteBudget::Grant grant) {
   Entry& entry = read->second;
   entry.fetching = true;
   if (entry.stamped_at) entry.as_logged = runtime_.Now() - *entry.stamped_at <= kStampServesFor;
-  auto fetched =
-      epoch_.Bind([this, number = read->first](Result<Answer> answer) { OnFetched(number, std::move(answer)); });
+  auto fetched = epoch_.Bind([this, number = read->first, least = entry.position.value_or(0)](Result<Answer> answer) {
+    TERCET_CHECK(!answer || answer->position >= least);
+    OnFetched(number, std::move(answer));
+  });
   auto done = [fetched = std::move(fetched), grant = std::move(grant)](Result<Answer> answer) mutable {
     const ByteBudget::Grant ending = std::move(grant);
     fetched(std::move(answer));
@@ -227,6 +229,7 @@ void ReadQueue::FailAll(const Error& error) {
 }
 
 void ReadQueue::Finish(Entries::iterator read, Result<Answer> answer) {
+  TERCET_CHECK(!answer || read->second.position);
   Uncharge(read->second);
   AnswerCallback done = std::move(read->second.done);
   reads_.erase(read);

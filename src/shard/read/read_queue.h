@@ -23,6 +23,10 @@ struct ReadMemory {
 //
 // A read needs a confirmation, which shows after its arrival that the node is not out of date, and an answer. Where the
 // host allows it the two go side by side. Both hold for one epoch only.
+//
+// Invariant (confirmed reads): an answer leaves only once its read is confirmed in this epoch, and one that was fetched
+// after that is at or past the confirmed position. An earlier one is the owner's own, from its commit position. So no
+// read misses a write that was acknowledged before it arrived, here or by a later owner.
 class ReadQueue {
  public:
   struct Read {

@@ -89,7 +89,8 @@ void OwnedShard::BeginServing(const Leader& leader) {
                               }};
   manifest_owner_ = context_.manifest_owners.Create(shard_, leader.placement(), std::move(opening), std::move(hooks));
   restore_desk_.SetManifestOwner(manifest_owner_.get());
-  TERCET_CHECK(std::exchange(state_, State::kServing) == State::kWaiting && batches_.logged() == 0);
+  TERCET_CHECK(state_ == State::kWaiting && batches_.logged() == 0);
+  state_ = State::kServing;
   OfferTop();
 
   batches_.Resolve(leader.epoch(), lineage);
@@ -338,8 +339,9 @@ bool OwnedShard::FetchFromBackup(Leader& leader, const ReadQueue::Read& read, An
   // A large read may need longer than a frozen backup is worth, so each try gets as long as all before it took.
   const Duration timeout = kBackupTimeout + (context_.Deadline() - read.deadline);
   peers.Call(*backup, ReadForOwner{shard_, read.query, commit_}, timeout,
-             [done = std::move(done)](Result<Answer> answer) mutable {
-               done(answer || answer.error().code == Code::kInvalid ? std::move(answer) : Fail(StillReplaying()));
+             [done = std::move(done), least = commit_](Result<Answer> answer) mutable {
+               const bool serves = answer ? answer->position >= least : answer.error().code == Code::kInvalid;
+               done(serves ? std::move(answer) : Fail(StillReplaying()));
              });
   return true;
 }

@@ -74,6 +74,7 @@ std::string Shape::ToString() const {
 }
 
 Cluster::Cluster(uint64_t seed, const Shape& shape) : shape_(shape), world_(seed), etcd_(world_) {
+  world_.WatchCommits([this](std::string_view record) { commits_.OnCommit(record); });
   for (uint32_t i = 0; i < shape.controllers; ++i) controllers_.push_back(Enroll(std::nullopt));
   for (const std::string& name : controllers_) TERCET_CHECK(Start(name));
   for (uint32_t i = 0; i < shape.writes; ++i) Add(Role::kWrite);
@@ -138,6 +139,7 @@ Result<> Cluster::Start(const std::string& name) {
   if (member.role) {
     member.places.push_back(shape_.zones == 0 ? member.machine : ZoneOf(name));
     NodeOptions options = OptionsOf(name, AddressOf(name));
+    WatchSyncs(*member.host, options);
     options.start_again = [this, name] {
       node(name)->Leave([this, name, leaving = members_.at(name).node] {
         world_.After(0s, [this, name, leaving] { std::ignore = leaving.expired() ? Result<>() : Start(name); });
@@ -168,7 +170,9 @@ sim::Host& Cluster::StartTwin(const std::string& name, const sim::DiskImage& ima
   const std::string host_name = fmt::format("twin-{}", ++enrolled_["twin"]);
   sim::Host& twin = *(members_[host_name] = {.host = &world_.AddHost(host_name), .retired = true}).host;
   twin.drive().Restore(image);
-  if (auto node = Node::Start(twin.Boot(), OptionsOf(name, AddressOf(host_name)))) twin.Own(std::move(*node));
+  NodeOptions options = OptionsOf(name, AddressOf(host_name));
+  WatchSyncs(twin, options);
+  if (auto node = Node::Start(twin.Boot(), std::move(options))) twin.Own(std::move(*node));
   return twin;
 }
 
@@ -278,6 +282,12 @@ NodeOptions Cluster::OptionsOf(const std::string& name, const Address& address) 
                       .settings = shape_.settings};
   edit_flags(options);
   return options;
+}
+
+void Cluster::WatchSyncs(sim::Host& host, const NodeOptions& options) {
+  const CommitChecker::Site site{options.machine.empty() ? host.name() : options.machine, options.zone};
+  host.drive().WatchSyncs(
+      [this, site](uint64_t offset, std::string_view bytes) { commits_.OnDurable(site, offset, bytes); });
 }
 
 std::vector<Address> Cluster::ControllerAddresses() const {

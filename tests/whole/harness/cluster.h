@@ -14,6 +14,7 @@
 #include "node/node.h"
 #include "sim/world.h"
 #include "tools/check/checker.h"
+#include "whole/harness/commit_checker.h"
 
 namespace tercet::whole {
 
@@ -111,6 +112,8 @@ class Cluster {
   // A {tag} whose keys lie in this shard.
   std::string TagIn(ShardId shard) const;
 
+  // It aborts at the first commit that breaks its rules.
+  CommitChecker& commits() { return commits_; }
   // Clients record here.
   check::History& history() { return history_; }
   check::Verdict Check(Duration gateway_deadline = {}) const;
@@ -145,9 +148,11 @@ class Cluster {
 
   std::string Enroll(std::optional<Role> role);
   NodeOptions OptionsOf(const std::string& name, const Address& address) const;
+  void WatchSyncs(sim::Host& host, const NodeOptions& options);
   std::vector<Address> ControllerAddresses() const;
 
   Shape shape_;
+  CommitChecker commits_;
   sim::World world_;
   sim::FakeEtcd etcd_;
   std::map<std::string, Member> members_;

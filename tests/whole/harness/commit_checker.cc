@@ -1,0 +1,81 @@
+#include "whole/harness/commit_checker.h"
+
+#include <fmt/core.h>
+
+#include <cstdlib>
+
+#include "cluster/copies.h"
+#include "log/wal/segment.h"
+
+namespace tercet::whole {
+namespace {
+
+std::string RecordLabel(ShardId shard, Epoch epoch, LogIndex index) {
+  return fmt::format("record {} of shard {} in epoch {}", index, shard, epoch.number);
+}
+
+}  // namespace
+
+void CommitChecker::Abort(const std::string& breach) {
+  fmt::print(stderr, "the checker of commits found that {}\n", breach);
+  std::abort();
+}
+
+CommitChecker::Name CommitChecker::NameOf(const Record& record) {
+  return {record.shard(), record.epoch(), record.index(), LoadRaw<RecordHeader>(record.bytes().data()).checksum};
+}
+
+void CommitChecker::OnDurable(const Site& site, uint64_t offset, std::string_view bytes) {
+  const auto stamp = bytes.size() < kDiskSectorBytes ? std::nullopt : StampOf(bytes.data(), offset);
+  if (!stamp || stamp->starts_chunk == 0) return;  // It is not a write to the log.
+  RecordSink note = [&](Location, const Record& record) {
+    Copies& copies = copies_[NameOf(record)];
+    if (!copies.first) copies.first = site;
+    copies.two_machines |= copies.first->machine != site.machine;
+    copies.two_zones |= copies.first->zone != site.zone;
+    if (record.kind() == RecordKind::kOpen)
+      shards_[record.shard()][record.epoch()].opening = Decode<Opening>(record.body()).value();
+    return true;
+  };
+  std::ignore = SegmentScanner(stamp->segment, offset + bytes.size(), offset).Scan(bytes, note);
+}
+
+void CommitChecker::OnCommit(std::string_view bytes) {
+  const Record record = Record::Parse(Bytes(nullptr, bytes)).value();
+  auto& epochs = shards_[record.shard()];
+  EpochLog& log = epochs[record.epoch()];
+  if (!log.opening) {
+    return on_breach(RecordLabel(record.shard(), record.epoch(), record.index()) +
+                     " committed though no disk has the epoch's opening");
+  }
+  CheckCopies(record, *log.opening);
+  const bool first = std::exchange(log.last_commit, record.index()) == 0;
+  if (forks_excused_) return;
+  // An owner may still hear of a commit after its successor has begun to serve.
+  for (auto other = first ? epochs.begin() : epochs.upper_bound(record.epoch()); other != epochs.end(); ++other) {
+    if (other->second.last_commit == 0) continue;
+    if (other->first < record.epoch()) CheckSuccession(record.shard(), other->second, log);
+    if (other->first > record.epoch()) CheckSuccession(record.shard(), log, other->second);
+  }
+}
+
+void CommitChecker::CheckCopies(const Record& record, const Opening& opening) {
+  const Copies& copies = copies_[NameOf(record)];
+  const bool in_zones = SpanTwoZones(opening.placement.members) && copies.first && !copies.first->zone.empty();
+  if (copies.two_machines && (copies.two_zones || !in_zones || zones_excused_)) return;
+  on_breach(fmt::format("{} committed before two {} had synced it",
+                        RecordLabel(record.shard(), record.epoch(), record.index()),
+                        copies.two_machines ? "zones" : "machines"));
+}
+
+// An epoch's records have no gaps, so its last commit speaks for the others. A lineage tells only of uncovered records.
+void CommitChecker::CheckSuccession(ShardId shard, const EpochLog& earlier, const EpochLog& later) {
+  const Epoch epoch = earlier.opening->placement.epoch;
+  const Opening& next = *later.opening;
+  if (next.checkpoint.salvaged > epoch || earlier.last_commit <= next.checkpoint.covered) return;
+  if (next.lineage.Includes(epoch, earlier.last_commit)) return;
+  on_breach(fmt::format("{} committed, and epoch {} serves without it", RecordLabel(shard, epoch, earlier.last_commit),
+                        next.placement.epoch.number));
+}
+
+}  // namespace tercet::whole
