@@ -165,6 +165,30 @@ TEST_F(ThreeHolders, OneThatCannotGetNewFilesIsNoCopy) {
   EXPECT_TRUE(Succeeded(AuditStatus(cluster)));
 }
 
+TEST_F(ThreeHolders, OneThatTrailsDoesNotServeAShardOnceBothOthersHaveGone) {
+  world.RunFor(5s);
+  cluster.host("backup-2").StallPool(Pool::kCopy, true);
+  Fill();
+  ASSERT_TRUE(
+      world.RunUntil([&] { return cluster.node("merge-1")->Report().deep.hand_offs_installed == kShards; }, 3s));
+  world.RunFor(600ms);
+  cluster.host("backup-1").Kill();
+  EXPECT_EQ(Shards("serving"), kShards);
+  cluster.host("merge-1").Kill();
+  world.RunFor(50ms);
+  EXPECT_FALSE(Within(10s, [&] { return Shards("serving") > 0; }));
+}
+
+TEST_F(ThreeHolders, ANewEpochDoesNotMakeAShardServeWhoseFilesAreGone) {
+  Fill();
+  HandOver();
+  for (const char* name : {"merge-1", "backup-1", "backup-2"}) cluster.host(name).Kill();
+  world.RunFor(10s);
+  cluster.Add(Role::kMerge);
+  cluster.Add(Role::kBackup);
+  EXPECT_FALSE(Within(30s, [&] { return Shards("serving") > 0; }));
+}
+
 TEST_F(ThreeHolders, OneThatTrailsCountsOnlyWhileTheOthersAreUp) {
   cluster.host("backup-2").StallPool(Pool::kCopy, true);
   Fill();

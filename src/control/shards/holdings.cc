@@ -53,6 +53,7 @@ void Holdings::Take(const Placement& active, const ShardReport& report, Instant 
   }
   log_ = HoldingOf(active.members, gaps.log, log_);
   files_ = HoldingOf(active.Holders(), gaps.files, files_);
+  if (roll_called_) last_whole_ = files_.whole;
 }
 
 }  // namespace tercet::control

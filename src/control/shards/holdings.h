@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "cluster/report.h"
@@ -24,12 +25,15 @@ class Holdings {
   bool has_files() const { return has_files_; }
   // The owner has had time to hear from every keeper that works.
   bool roll_called() const { return roll_called_; }
+  // Until then a node is taken to have the files, unless the last owner that had that time said otherwise.
+  bool PresumesFilesOn(NodeId node) const { return !roll_called_ && (!last_whole_ || Names(*last_whole_, node)); }
   // An owner of release 0.2.0 calls a holder whole however far it has fallen behind since its epoch began.
   bool overstates_files() const { return overstates_files_; }
 
  private:
   Holding log_;
   Holding files_;
+  std::optional<std::vector<Process>> last_whole_;
   bool has_files_ = false;
   bool roll_called_ = false;
   bool overstates_files_ = false;

@@ -79,9 +79,14 @@ bool FilesReadable(const Outlook& outlook, ShardId id) {
   const Shard& shard = outlook.shards.all()[id];
   if (!shard.record.active || !shard.holdings.has_files()) return true;
   const Holding& files = shard.holdings.files();
-  return std::ranges::any_of(HoldersInReach(outlook, *shard.record.active), [&](const Process& holder) {
-    const bool has_all = Names(files.whole, holder.node) || Names(files.trailing, holder.node);
-    return (has_all || !shard.holdings.roll_called()) && !outlook.absentees.silent.contains(holder.node);
+  std::vector<Process> holders = HoldersInReach(outlook, *shard.record.active);
+  std::erase_if(holders, [&](const Process& each) { return outlook.absentees.silent.contains(each.node); });
+  // The newest is on two keepers, so one that trails can get it unless two are missing.
+  const auto missing = [&](const Process& keeper) { return !Names(holders, keeper.node); };
+  const bool newest_in_reach = std::ranges::count_if(files.keepers, missing) < 2;
+  return std::ranges::any_of(holders, [&](const Process& holder) {
+    return Names(files.whole, holder.node) || (newest_in_reach && Names(files.trailing, holder.node)) ||
+           shard.holdings.PresumesFilesOn(holder.node);
   });
 }
 
