@@ -33,7 +33,7 @@ struct ImportFlags {
   Slots slots;
 };
 
-Result<std::unique_ptr<transfer::Client>> OpenRedis(const RedisFlags& flags) {
+Result<std::unique_ptr<transfer::Client>> OpenRedis(const RedisFlags& flags, transfer::RedisWatch& watch) {
   auto redis = Dial(flags.address, flags.tls);
   if (!redis) return redis;
   transfer::Client& client = **redis;
@@ -44,7 +44,7 @@ Result<std::unique_ptr<transfer::Client>> OpenRedis(const RedisFlags& flags) {
     ready = client.Call({"AUTH", flags.password});
   }
   if (ready && flags.database != 0) ready = client.Call({"SELECT", std::to_string(flags.database)});
-  if (ready) ready = transfer::CheckRedis(client, flags.may_be_stale);
+  if (ready) ready = watch.Check(client);
   if (ready) ready = transfer::MentionGaps(client, flags.database, PrintNotice);
   if (!ready && ready.error().message.find("NOAUTH") != std::string::npos) {
     ready.error().message += " Give the password with --redis-password-file.";
@@ -84,9 +84,9 @@ Result<> Import(const ImportFlags& flags) {
     return Fail(Code::kUsage, "say what to load: either a FILE or --redis HOST:PORT");
   }
   if (flags.file.empty()) {
-    return OpenRedis(flags.redis).and_then([&](const auto& redis) {
-      return Load(flags,
-                  [&](transfer::Importer& importer) { return importer.LoadRedis(*redis, flags.redis.may_be_stale); });
+    transfer::RedisWatch watch(flags.redis.may_be_stale);
+    return OpenRedis(flags.redis, watch).and_then([&](const auto& redis) {
+      return Load(flags, [&](transfer::Importer& importer) { return importer.LoadRedis(*redis, watch); });
     });
   }
   return transfer::Input::Open(flags.file).and_then([&](transfer::Input input) {

@@ -127,6 +127,29 @@ def test_a_replica_is_named_and_one_that_has_lost_its_primary_is_refused(port, t
         assert client.dbsize() == 100_000
 
 
+def test_a_replica_whose_keys_are_replaced_during_the_import_is_refused(port, tmp_path):
+    follows = ["--replicaof", "127.0.0.1", str(port), "--masterauth", PASSWORD]
+    at_once = ["--repl-diskless-sync-delay", "0"]
+    with (Cluster(tmp_path / "cluster", shards=4, gateway=1) as cluster, valkey(tmp_path, *at_once) as empty,
+          redis.Redis(port=port, password=PASSWORD) as primary, valkey(tmp_path, *follows) as second,
+          redis.Redis(port=second, password=PASSWORD) as replica):
+        def await_keys(count):
+            wait_until(lambda: replica.info()["master_link_status"] == "up" and replica.dbsize() == count)
+
+        primary.mset({f"key{number}": "old" for number in range(100_000)})
+        await_keys(100_000)
+        with subprocess.Popen(import_from(cluster, second), stderr=subprocess.PIPE, text=True) as importer:
+            assert "is a replica of" in importer.stderr.readline()
+            importer.send_signal(signal.SIGSTOP)
+            try:
+                replica.replicaof("127.0.0.1", empty)  # As when its primary restarts with no saved data.
+                await_keys(0)
+            finally:
+                importer.send_signal(signal.SIGCONT)
+            errors = importer.stderr.read()
+        assert importer.returncode == 1 and "may have been replaced" in errors
+
+
 def test_a_server_that_is_loading_is_refused_and_one_node_of_a_cluster_is_named(port, tmp_path):
     with redis.Redis(port=port, password=PASSWORD) as source:
         source.mset({f"key{number}": os.urandom(100) for number in range(5000)})

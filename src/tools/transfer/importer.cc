@@ -8,7 +8,6 @@
 #include "base/text.h"
 #include "tools/transfer/csv.h"
 #include "tools/transfer/json_lines.h"
-#include "tools/transfer/redis_state.h"
 
 namespace tercet::transfer {
 namespace {
@@ -147,7 +146,7 @@ std::string Importer::HowToGoOn(uint64_t line) const {
       writes_.DoneOutOfTurn(true), flags);
 }
 
-Result<> Importer::LoadRedis(Client& redis, bool may_be_stale) {
+Result<> Importer::LoadRedis(Client& redis, RedisWatch& watch) {
   const Result<int64_t> lag = ClockLag(redis);
   if (!lag) return Fail(lag.error());
   std::map<std::string, uint64_t> left_out;  // By type.
@@ -179,11 +178,9 @@ Result<> Importer::LoadRedis(Client& redis, bool may_be_stale) {
     }
     return {};
   };
-  // A replica can lose its primary during the walk.
-  const auto check = [&] { return CheckRedis(redis, may_be_stale); };
   Result<> read;
   do {
-    read = redis.Call({"SCAN", cursor, "COUNT", "1000"}, on_page).and_then(check);
+    read = redis.Call({"SCAN", cursor, "COUNT", "1000"}, on_page).and_then([&] { return watch.Check(redis); });
   } while (read && cursor != "0");
   for (const auto& [type, count] : left_out) {
     notice_(fmt::format("Keys of the type {} that are left out, since Tercet has only strings: {}.", type, count));

@@ -2,6 +2,7 @@
 
 #include "tools/transfer/input.h"
 #include "tools/transfer/progress.h"
+#include "tools/transfer/redis_state.h"
 #include "tools/transfer/writes.h"
 
 namespace tercet::transfer {
@@ -17,8 +18,8 @@ class Importer {
   Result<> LoadFile(Input input, uint64_t from_line, bool may_be_part);
   // The rows after that line that the failure named as done.
   Result<> PassOver(std::string_view done) { return writes_.PassOver(done); }
-  // The strings of the database that the client has selected. `may_be_stale` is as in CheckRedis.
-  Result<> LoadRedis(Client& redis, bool may_be_stale);
+  // The strings of the database that the client has selected.
+  Result<> LoadRedis(Client& redis, RedisWatch& watch);
 
   uint64_t loaded() const { return writes_.applied(); }
   uint64_t skipped() const { return writes_.skipped(); }

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <sstream>
+#include <utility>
 
 #include "base/text.h"
 
@@ -29,11 +30,17 @@ bool IsReplica(InfoFields& info) { return info["role"] == "slave" || info["role"
 
 }  // namespace
 
-Result<> CheckRedis(Client& redis, bool may_be_stale) {
-  return AskInfo(redis).and_then([may_be_stale](InfoFields info) -> Result<> {
+Result<> RedisWatch::Check(Client& redis) {
+  return AskInfo(redis).and_then([this](InfoFields info) -> Result<> {
     if (info["loading"] == "1" || info["async_loading"] == "1")
       return Fail(Code::kUnavailable, "the Redis server is loading its data: import it when that has ended");
-    if (may_be_stale || !IsReplica(info) || info["master_link_status"] == "up") return {};
+    const std::string history = IsReplica(info) ? info["master_replid"] : "";
+    if (std::exchange(history_, history).value_or(history) != history) {
+      return Fail(Code::kUnavailable,
+                  "the Redis server's primary has changed or restarted during the import, so its keys may have been "
+                  "replaced. See that it has the right ones, and import it again");
+    }
+    if (may_be_stale_ || !IsReplica(info) || info["master_link_status"] == "up") return {};
     return Fail(Code::kUnavailable,
                 fmt::format("the Redis server is a replica whose link to its primary at {}:{} is down, so its keys may "
                             "be old or missing. Import the primary, or give --redis-stale if that is gone for good",
