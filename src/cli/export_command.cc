@@ -2,8 +2,11 @@
 
 #include <fmt/core.h>
 
+#include <chrono>
 #include <filesystem>
+#include <nlohmann/json.hpp>
 
+#include "base/quantity.h"
 #include "cli/archive/archive_rows.h"
 #include "cli/archive/place_flags.h"
 #include "cli/commands.h"
@@ -43,13 +46,32 @@ Result<> ReadArchive(const ExportFlags& flags, const transfer::RowSink& sink) {
   });
 }
 
+// A cluster that takes no writes answers reads alike, however far the other site has gone on. Only status knows.
+Result<> MentionOtherSite(const DataFlags& data) {
+  if (!data.gateway.host.empty()) return {};
+  const auto status = data.cluster.Open().and_then([](AdminSession session) { return session.Status(); });
+  if (!status) return Fail(status.error());
+  const auto restore = status->value("restore", nlohmann::ordered_json());
+  if (!restore.is_object()) return {};
+  if (restore.value("following", 0) > 0) {
+    PrintNotice(fmt::format("warning: the cluster is a standby, and is {} behind its source.",
+                            FormatDuration(std::chrono::milliseconds(restore.value("lag_ms", int64_t{0})))));
+  } else if (restore.value("standby", 0) + restore.value("demoted", 0) > 0) {
+    PrintNotice("warning: the cluster is a standby or was demoted, and lacks what another site has written since.");
+  }
+  return {};
+}
+
 Result<> Export(const ExportFlags& flags) {
   const bool live = flags.from.place.empty();
   if (live && flags.moment.given()) return Fail(Code::kUsage, "only an archive has the past: add --from PLACE");
   const auto source = [&](const transfer::RowSink& sink) {
     if (!live) return ReadArchive(flags, sink);
-    return flags.data.Use(
-        [&](transfer::Client& client) { return ReadCluster(client, flags.prefix, flags.slots, sink); });
+    return flags.data.Use([&](transfer::Client& client) {
+      return MentionOtherSite(flags.data).and_then([&] {
+        return ReadCluster(client, flags.prefix, flags.slots, sink);
+      });
+    });
   };
   return transfer::WriteExportFile(flags.out, source, PrintNotice).map([&flags](uint64_t rows) {
     fmt::print(transfer::IsStandardOutput(flags.out) ? stderr : stdout, "Rows exported: {}.\n", rows);

@@ -87,6 +87,26 @@ def test_mistakes_and_damage_are_named_and_a_gateways_clients_are_told_to_wait()
             client.set("other", "v")  # The slot of "key" may still be barred.
 
 
+def leave_behind(cluster, standby):
+    """The standby's follower dies, and the source then gets ROWS."""
+    cluster.run("archive", "start", "--to=history")
+    with subprocess.Popen([TERCET, "restore", "--dir=standby", "--from=history", "--follow"]) as follower:
+        try:
+            standby.wait_status(lambda status: status["restore"] and status["restore"]["following"] == 4)
+        finally:
+            follower.kill()
+    load(cluster, ROWS)
+
+
+def test_an_export_of_a_site_that_takes_no_writes_says_so():
+    with small_cluster() as cluster, small_cluster("standby") as standby:
+        leave_behind(cluster, standby)
+        assert "behind its source" in standby.run("export", "--out=out.jsonl").stderr
+        assert "warning" not in cluster.run("export", "--out=out.jsonl").stderr
+        cluster.run("demote")
+        assert "was demoted" in cluster.run("export", "--out=out.jsonl").stderr
+
+
 def test_a_promotion_with_no_admin_key_leaves_no_fence(tmp_path):
     with small_cluster() as cluster, small_cluster("standby") as standby:
         shutil.copy(standby.dir / "secret", tmp_path / "secret")
