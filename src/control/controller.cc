@@ -290,8 +290,10 @@ class Service : public Controller {
     const std::string problems = leader_ ? leader_->status().Get(Format::kHealth) : RenderHealth(ListTroubles(watch_));
     if (!problems.empty()) return {.status = 503, .body = problems};
     if (leader_) return {.body = "ok: leading\n"};
-    const bool ok = election_.following();
-    return {.status = ok ? 200U : 503U, .body = fmt::format("{}{}\n", ok ? "ok: " : "", Elsewhere().why)};
+    if (!election_.following()) return {.status = 503, .body = Elsewhere().why + "\n"};
+    // As on a node, scripts wait for this before they replace the next controller.
+    if (HttpResponse ready = Ready(); ready.status != 200) return ready;
+    return {.body = fmt::format("ok: {}\n", Elsewhere().why)};
   }
 
   void StatusJson(Callback<HttpResponse> answer) {

@@ -10,6 +10,7 @@ import urllib.error
 import pytest
 import redis
 
+from ops.test_etcd import health, running
 from support.cluster import Cluster, wait_until
 
 
@@ -49,6 +50,14 @@ def test_a_rolling_replacement_by_empty_nodes_loses_nothing(tmp_path, wait):
                 WAITS[wait](cluster, node["name"])
                 assert cluster.status()["shards"]["single_copy"] == 0
             assert all(client.get(key) == value for key, value in rows.items())
+
+
+def test_a_controller_whose_folder_is_still_empty_fails_health_too(tmp_path):
+    with Cluster(tmp_path / "cluster", shards=4) as cluster:
+        address = f"{cluster.host}:{cluster.port + 90}"  # No node lists it, so the leader does not fill its folder.
+        with running(tmp_path / "log", "control", "--etcd", cluster.url("etcd-1"), "--listen", address,
+                     "--data", tmp_path / "control", "--secret-file", cluster.dir / "secret"):
+            wait_until(lambda: "filled its folder" in health(address), 20, "the cause")
 
 
 def test_a_wait_ends_with_the_reasons_and_outlasts_a_time_with_no_leader(tmp_path):
