@@ -39,10 +39,36 @@ The last part can go when 0.5.0 may no longer run beside this program. Nothing h
 | Test | Without the fix |
 |---|---|
 | `test_a_rolling_replacement_by_empty_nodes_loses_nothing[health]` | On 0.5.0, shards are down to one copy when the probe passes. |
-| The rest of `test_ready.py`, `PacedByAProbe.*` and `Probes*` | 0.5.0 has neither the pages nor the flag. They were not run against builds that lack only the muster or the latch. |
+| The rest of `test_ready.py`, `PacedByAProbe.*` and `Probes*` | 0.5.0 has neither the pages nor the flag. Builds that lack one part each were tried later, as below. |
 
 ## A seed that moved
 
 The new messages changed the draws of `Fleet.OutlivesAMassFailureAndCostsANodeNoMoreWhenLarger`, which then failed once, with 116 shards serving where 115 should.
 Three shards had lost both holders of a file. At the instant that the test judges, status still counted one of them as serving. It no longer did a second later, and listed all three as stuck after two.
-No client's answer was in question. We changed neither the test nor the count, so other draws can meet this lag again.
+No client's answer was in question.
+
+The cause was the grace of a new epoch. For a second, until its owner had asked the holders, status took every holder to have the files, even one that had just been listed and was empty.
+The grace now covers only nodes that were whole by the last owner's word, or all if this leader has heard none. The failing seed passes with that change, and fails with only that change turned off.
+Our first guess was another bug, which was real too: a holder that lacked the newest file counted for up to 5 s after both nodes that had that file had gone. Mending it alone left the seed failing.
+Each has a test in `ThreeHolders` that fails without its fix. Eight other seeds had passed before either fix.
+
+## A second try
+
+A model that did not write this tried it on real processes, once each.
+
+| Try | Result |
+|---|---|
+| Every disk emptied in turn under writes, paced by `/ready`, `/health` or `status --wait` alone: with one node of each role, with new names, with the leader restarted at each step, under a leader of 0.5.0, and on two machines by node and by machine | Eight runs lost nothing, and no step ended with a shard on one copy. |
+| A node of each role added under a closed-loop load | Ready within 2 s. The `/health` of the leader and of an old node never failed. |
+| A restart while another node is down for good | Ready within 25 s if no node could take the dead one's place. Beside a third backup it waits for that one's 10 minutes, or for `remove`, and says so. |
+| A purge after removals under a leader of 0.5.0, and after the loss of etcd and the controller's folder | It named each node that was down. It also named one that was erased in the last 30 s before the loss, which `confirm-erased` ends. |
+| A follower with an empty folder | **Broke.** It passed `/health` while it failed `/ready`. |
+| A replica whose primary is replaced by an empty one during an import | **Broke.** The walk ended early, with exit 0. The import now fails when a replica's replication id changes. A full resync under the same id brings the same history, so it is let pass. |
+| An export of a standby whose follower has died | **Broke.** It now warns, from status. A refusal would hinder the export after a disaster. With `--connect` it still can't tell: the lag would have to travel in the cluster map. |
+
+One build with a switch for each part of the fixes showed which tests guard what. Two parts had no guard:
+
+- Without the muster every test passed, since the newcomer made shards move, and so the cluster was unhealthy anyway. `ProbesOfOneShard` now fails without it.
+- Without counting a later process's removal, `Purge.DoesNotNameANodeThatRestarted...` passed. Its absent node stopped in order, and so still saw the restart. It is killed now.
+
+The other tests of the probes, forgotten nodes, closed metrics and the upgrade's refusal each failed without their part.

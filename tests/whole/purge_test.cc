@@ -490,7 +490,7 @@ TEST_F(PurgeOfAForgottenNode, NamesItThoughAnEarlierNodeOfThatNameWasErased) {
 TEST_F(Purge, DoesNotNameANodeThatRestartedAndWasErasedWhileAnotherWasAway) {
   const std::string passing = cluster.Add(Role::kWrite);
   world.RunFor(30s);
-  cluster.Stop("merge-1");
+  cluster.host("merge-1").Kill();
   Start(passing);
   world.RunFor(30s);
   ASSERT_TRUE(Succeeded(cluster.Remove(passing)));

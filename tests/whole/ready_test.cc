@@ -98,6 +98,17 @@ TEST_F(Probes, TheLeadersHealthFailsWhileShardsHaveOneCopy) {
               testing::HasSubstr("shards are down to one copy"));
 }
 
+struct ProbesOfOneShard : Probes {
+  ProbesOfOneShard() : Probes({.shards = 1}) {}
+};
+
+// Nothing moves to the newcomer, so by the reports the cluster stays healthy. Only a muster shows otherwise.
+TEST_F(ProbesOfOneShard, ASpareNodeIsNotReadyJustAfterTheHoldersHaveFallenSilent) {
+  FillAndSlowCopies();
+  for (const char* name : {"merge-1", "merge-2", "backup-1"}) cluster.host(name).CutPower();
+  EXPECT_FALSE(Passes(cluster.Add(Role::kWrite), "/ready", 3s));
+}
+
 struct ProbesOfTwoControllers : Probes {
   ProbesOfTwoControllers() : Probes({.controllers = 2}) {}
 };
