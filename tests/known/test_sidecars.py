@@ -46,13 +46,13 @@ def lose_folder(gateway):
 
 
 @known("SC1", seconds=10)
-def test_an_old_copy_of_its_folder_hides_no_crash(gateway):
-    """The folder comes back as it was before the start, as from an image."""
-    shutil.copytree(gateway.folder / "home", gateway.folder / "image")
+def test_a_folder_that_is_put_back_in_time_hides_no_crash(gateway):
+    """The folder itself stays, as when its volume returns to a snapshot."""
     assert gateway.start()[0] == 0 and count(gateway.address) == ":1"
     gateway.end(signal.SIGKILL)
-    assert gateway.start(f"--data={gateway.folder}/image")[0] == 0
-    gateway.pids.append(int((gateway.folder / "image/pid").read_text()))
+    for marker in gateway.folder.glob("home/running-*"):
+        marker.unlink()
+    assert gateway.start()[0] == 0
     promised(count(gateway.address) != ":2", "a repeat ran")
 
 

@@ -75,14 +75,19 @@ Result<Home> Home::Open(const std::string& path, uint64_t random) {
   return home;
 }
 
-// Every release writes the pid before it serves.
+// Every release writes the pid before it serves, but 0.5.0 writes no id. The id is kept with the folder's inode, since a
+// copy, as from an image, knows nothing of the processes that have run since it was made.
 Result<> Home::Identify(uint64_t random) {
-  if (!ServingPid(path_)) {
+  struct stat folder {};
+  if (fstat(folder_.get(), &folder) != 0) return posix::SystemFailure("can't read", path_);
+  const std::string inode = fmt::format("{} ", folder.st_ino);
+  const std::string saved = ReadWholeFile(path_ + kIdFile).value_or("");
+  const auto known = saved.starts_with(inode) ? ParseDecimal<uint64_t>(saved.substr(inode.size())) : std::nullopt;
+  if (!ServingPid(path_) || (!saved.empty() && !known)) {
     if (auto marked = ReplaceFile(path_ + kUnprovenFile, ""); !marked) return marked;
   }
-  const auto known = ParseDecimal<uint64_t>(ReadWholeFile(path_ + kIdFile).value_or(""));
   id_ = known.value_or(random);
-  return known ? Result<>() : ReplaceFile(path_ + kIdFile, std::to_string(id_));
+  return known ? Result<>() : ReplaceFile(path_ + kIdFile, inode + std::to_string(id_));
 }
 
 bool Home::unproven() const { return access((path_ + kUnprovenFile).c_str(), F_OK) == 0; }

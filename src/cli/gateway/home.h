@@ -15,8 +15,8 @@ namespace tercet::cli {
 // the socket of its HangUpBoard.
 //
 // A process keeps its marker locked, and removes it once it has answered everything. So a marker that nobody has locked
-// shows a crash, whether before this process began or while it runs. A new folder shows nothing, and is marked as
-// unproven until the nodes have been asked.
+// shows a crash, whether before this process began or while it runs. A new or copied folder shows nothing, and is
+// marked as unproven until the nodes have been asked.
 class Home {
  public:
   // Creates the folder if need be. Only one process starts at a time: this fails if another has yet to call Settle.

@@ -108,6 +108,20 @@ def test_another_spelling_of_its_address_hides_no_crash(pod):
     assert Client(("localhost", pod.address[1])).ask("INCR visits").startswith("-UNCERTAIN")
 
 
+def test_a_copy_of_a_used_folder_hides_no_crash(pod):
+    """Each container gets a fresh copy, as from an image."""
+    def start_on_copy(name):
+        subprocess.run(["cp", "-a", pod.volume / "image", pod.volume / name], check=True)
+        return pod.start(pod.port, f"--data={pod.volume / name}")
+
+    assert end(pod.start(pod.port, f"--data={pod.volume}/image"), signal.SIGTERM) == 0
+    first = start_on_copy("first")
+    assert Client(pod.address).ask("INCR visits") == ":1"
+    end(first, signal.SIGKILL)
+    start_on_copy("second")
+    assert Client(pod.address).ask("INCR visits").startswith("-UNCERTAIN")
+
+
 def test_nodes_that_restart_too_still_know_of_the_crash(pod):
     first = pod.start(pod.port)
     assert Client(pod.address).ask("INCR visits") == ":1"
