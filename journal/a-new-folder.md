@@ -32,5 +32,21 @@ A gateway that is stopping does not answer it: its port is free already, and it 
 **What is left.** Nodes forget after 15 minutes, and know no gateway of 0.5.0. A node that is down is not asked, which matters only if it alone had a link.
 A user with a login can tell nodes of gateways that don't exist, or that another has stopped.
 
-**Seen to fail.** With 0.5.0, five tests of `test_containers.py` ran the repeat or the rest of the `MULTI`. The simulator's tests were not run without the fix, as they name its types.
+**Seen to fail.** With 0.5.0, five tests of `test_containers.py` ran the repeat or the rest of the `MULTI`.
 The test helper's gateways now begin with a folder that looks used, since each test kills its gateway and the next takes the same port: exactly this bug's scene.
+
+## A second try, by a model that did not write it
+
+| Tried on real processes | Result |
+|---|---|
+| A crash, and then a reload or a stop during the search, or a second crash | Refused, rightly |
+| 30 quick starts and stops; a stop with an idle connection; a node just killed, or down during the stop | No error |
+| A crash at `127.0.0.1`, and a start at `localhost` | **The repeat ran.** Nodes are now told the numeric address |
+| A crash, and a start on a copy of a used folder | **The repeat ran.** The id is now kept with the folder's inode, so a copy counts as new |
+| A folder that is put back in place; another port of loopback, as behind a proxy | The repeat runs (SC1) |
+| A second start after a crash that was fenced; another socket's crash on the kernel; a stop that no node heard or saved; with passwords, a reload and then no login | Innocent writes are refused for 10 s (SC2) |
+
+The inode has a price: `tercet local down` kills the nodes right after the gateway's stop, and they come back without knowing of it. So a copy of a stopped local cluster refuses writes for 10 s at the same port.
+
+Both new tests of `test_containers.py` ran the repeat before their fixes. Six of the seven tests of `gateway_crash_search_test.cc` failed under planted faults: writes that don't wait for the search, no wait for other nodes,
+an older word that counts, old nodes that are believed, and a roll call that all pass. `GatewayReach` got none.

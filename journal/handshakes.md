@@ -24,4 +24,12 @@ And each failed dial cost three more handshakes: a detour, a probe and a new dir
 
 **What is left.** After a restart, or a stall of over 10 s, every link needs a handshake. At 100 to 250 a second on one core, 2,400 links take longer than the deadline, as the third row shows.
 
-**Seen to fail.** Only the tester's script, on the rows above. `GatewayService.AnIdleLinkOutlastsAStallOfItsNode` and `Tls.CallersThatGaveUpDuringAStallCostNoHandshake` were not run without their fixes.
+**Seen to fail.** `GatewayService.AnIdleLinkOutlastsAStallOfItsNode` fails if no link is kept, and `Tls.CallersThatGaveUpDuringAStallCostNoHandshake` if no caller is dropped.
+
+## A second try, by a model that did not write it
+
+**What held.** For 30 s, 11,000 callers of a gateway and a node broke off at each step of TLS 1.2 and 1.3, by a close or a reset, in the middle of a record, or after sending 7 bytes at a time. The node was restarted three times meanwhile.
+No process crashed or kept descriptors, and all 895 honest clients got right answers. Reading found no race, and no thread sanitizer was run.
+
+**What is open (PR6).** After a node's restart on one core, 1,676 writes of 2,400 links got `-CLUSTERDOWN`; `tests/known/test_sidecars.py` shows it. After a stall of 2 s none failed, but one waited 5.4 s at a load of about 100.
+The cure is fewer links: one for all of a thread's logins. That changes the protocol, and was not built.

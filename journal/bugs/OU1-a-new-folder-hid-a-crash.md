@@ -9,3 +9,5 @@
 **Test.** `test_a_restart_that_forgets_everything_runs_no_repeat_and_no_half_transaction`, and `GatewayWithANewFolder.*`.
 
 **Seen to fail** with release 0.5.0: the repeated `INCR` ran.
+
+**Later,** another spelling of the address and a copied folder hid a crash too, and were fixed. [SC1](SC1-SC2-what-a-lost-folder-still-costs.md) is what remains.
