@@ -31,5 +31,5 @@ And each failed dial cost three more handshakes: a detour, a probe and a new dir
 **What held.** For 30 s, 11,000 callers of a gateway and a node broke off at each step of TLS 1.2 and 1.3, by a close or a reset, in the middle of a record, or after sending 7 bytes at a time. The node was restarted three times meanwhile.
 No process crashed or kept descriptors, and all 895 honest clients got right answers. Reading found no race, and no thread sanitizer was run.
 
-**What is open (PR6).** After a node's restart on one core, 1,676 writes of 2,400 links got `-CLUSTERDOWN`; `tests/known/test_sidecars.py` shows it. After a stall of 2 s none failed, but one waited 5.4 s at a load of about 100.
+**What is open (PR6).** After a node's restart on one core, 1,676 writes of 2,400 links got `-CLUSTERDOWN`; `tests/known/test_sidecars.py` shows it. After a stall of 2 s none failed, but the longest wait was 5.4 s in one run and 1.3 s in another, at a load of about 120.
 The cure is fewer links: one for all of a thread's logins. That changes the protocol, and was not built.

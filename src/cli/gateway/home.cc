@@ -75,8 +75,8 @@ Result<Home> Home::Open(const std::string& path, uint64_t random) {
   return home;
 }
 
-// Every release writes the pid before it serves, but 0.5.0 writes no id. The id is kept with the folder's inode, since a
-// copy, as from an image, knows nothing of the processes that have run since it was made.
+// Every release writes the pid before it serves, but 0.5.0 writes no id. The id is kept with the folder's inode, since
+// a copy, as from an image, knows nothing of the processes that have run since it was made.
 Result<> Home::Identify(uint64_t random) {
   struct stat folder {};
   if (fstat(folder_.get(), &folder) != 0) return posix::SystemFailure("can't read", path_);
