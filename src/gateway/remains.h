@@ -40,7 +40,6 @@ struct Remains {
   bool warned = false;
   bool write_warned = false;
   std::vector<KeyHash> written_keys;  // One for each of `written`. If there are none, those slots count whole.
-  bool sends_ahead = false;           // It has sent a command of its own while it was owed a reply.
   std::string name;                   // The sender, for operators.
 };
 

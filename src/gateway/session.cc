@@ -56,7 +56,7 @@ size_t Session::OnInput(const Bytes& input) {
   if (dropping_ && idle()) dropping_ = false;
   input_.Clear();
   if (const uint64_t received = consumed_ + input.size(); received > received_) {
-    dispatcher_.trail().OnInput(received, consumed_ == received_ && dispatcher_.at_rest(), flow());
+    dispatcher_.trail().OnInput(received, consumed_ == received_ && dispatcher_.at_rest());
     dispatcher_.gate().OnInput();
     orders().outage_clock().OnArrival(received, context_.now);
     if (AwaitsProof() && consumed_ == received_) NoteReading();

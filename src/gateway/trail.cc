@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <array>
+#include <initializer_list>
 
 #include "gateway/link.h"
 
@@ -21,12 +21,19 @@ constexpr Duration kLongestPause = 5s;
 constexpr Duration kListensFor = 50ms;
 constexpr Duration kResetWithin = 100ms;
 
+bool IsOneOf(const resp::Client& client, std::initializer_list<std::string_view> libraries) {
+  return std::ranges::any_of(libraries, [&client](std::string_view name) { return client.library.starts_with(name); });
+}
+
 // These send the commands of many callers on one connection, which may never rest. Each command is a call of its own:
 // they never send one again whose reply they have read.
 bool SharesConnection(const resp::Client& client) {
-  constexpr std::array<std::string_view, 4> kLibraries = {"ioredis", "node-redis", "Glide", "Lettuce"};
-  return std::ranges::any_of(kLibraries, [&client](std::string_view name) { return client.library.starts_with(name); });
+  return IsOneOf(client, {"ioredis", "node-redis", "Glide", "Lettuce"});
 }
+
+// These write a part of a pipeline only when their buffer is full, or a large value follows. So of two pieces in a row,
+// one is large. Others may write each command by itself.
+bool BuffersPipelines(const resp::Client& client) { return IsOneOf(client, {"redis-py", "go-redis", "jedis"}); }
 
 Trail::Knowledge KnowledgeOf(const Remains& remains) {
   using enum Trail::Knowledge;
@@ -57,7 +64,6 @@ Trail::Trail(Context& context, SessionId session, const ConnectionState& state, 
       moved_at_(context.now),
       aged_at_(context.now),
       input_at_(context.now),
-      sends_ahead_(state.remains.sends_ahead),
       many_users_(!state.remains.written.empty() && sender_.user == 0) {
   orders_.written().Import(state.remains);
   const std::optional<FarEnd> far = Look();
@@ -94,24 +100,22 @@ bool Trail::AwaitsReset() const {
   return wrote() && owed() && local_ && context_.now - hung_up_at_ < kResetWithin && !lookout_.FarEndOf(*stream_);
 }
 
-// A pipeline may be written in pieces, and one may be answered before the next comes. So a rest need not end a call.
-// Replies that are unread prove that it goes on. That all are read proves less, since a client begins to read as soon
-// as it has written its last piece.
-Trail::Seam Trail::FindSeam() const {
-  const Duration rest = context_.now - moved_at_;
-  const bool in_pieces = wrote() && (sends_ahead_ || Pipelines());
-  if (!local_) {
-    if (!in_pieces || (rest >= kLongestPause && !sends_ahead_)) return Seam::kNewCall;
-    return context_.now - aged_at_ >= kLongestPause ? Seam::kNewCallOrLastPiece : Seam::kMaybeAnyPiece;
-  }
-  if (!in_pieces && !refusal_ && (!wrote() || rest < kPrompt)) return Seam::kNewCall;
-  if (HasUnread()) return Seam::kSameCall;
-  // Had the client read its replies early in so long a rest, a tick would have seen that.
-  if (SharesConnection(client_)) return Seam::kNewCall;
-  return in_pieces || rest >= 2 * kLinkTick ? Seam::kNewCallOrLastPiece : Seam::kNewCall;
+// Replies that are unread prove that a call goes on. That all are read proves nothing, since a proxy reads at once.
+Trail::Seam Trail::FindSeam(uint64_t bytes) const {
+  const bool may_go_on = Pipelines() || context_.now - moved_at_ >= kPrompt || SharesConnection(client_);
+  if (local_ && (refusal_ || (wrote() && may_go_on)) && HasUnread()) return Seam::kSameCall;
+  if (!wrote() || (local_ && SharesConnection(client_))) return Seam::kNewCall;
+  return !Pipelines() && bytes < kLeastPiece && BuffersPipelines(client_) ? Seam::kNewCall : Seam::kEither;
 }
 
-void Trail::OnInput(uint64_t received, bool at_rest, const Flow& flow) {
+void Trail::AgeKeys(Duration rest) {
+  if (context_.now - aged_at_ < kLongestPause) return;
+  aged_at_ = context_.now;
+  older_precede_pause_ = rest >= kLongestPause;
+  orders_.written().Age();
+}
+
+void Trail::OnInput(uint64_t received, bool at_rest) {
   const uint64_t bytes = received - std::exchange(received_, received);
   const Instant now = context_.now;
   input_at_ = now;
@@ -121,26 +125,21 @@ void Trail::OnInput(uint64_t received, bool at_rest, const Flow& flow) {
   // A client that always has a command under way never ends its call.
   if (refusal_ && now - refusal_->at >= Fences::kLength && RepliesRead() >= refusal_->orders)
     Learn(std::exchange(refusal_, std::nullopt)->own);
-  ConfirmSeam(flow);
+  read_all_ = false;
   if (!at_rest) {
-    sends_ahead_ |= flow.consumed && !orders_.empty() && wrote() && !Pipelines();
     piece_bytes_ += bytes;
-    if (local_ || now - aged_at_ < kLongestPause || !SharesConnection(client_)) return;
-    aged_at_ = now;
-    seam_ = Seam::kNewCallOrLastPiece;
-    return orders_.written().Age();
+    if (!local_ && SharesConnection(client_)) AgeKeys({});
+    return;
   }
-  seam_ = FindSeam();
-  moved_at_ = now;
+  const Seam seam = FindSeam(bytes);
+  const Duration rest = now - std::exchange(moved_at_, now);
   piece_bytes_ = bytes;
-  if (seam_ == Seam::kSameCall) return;
+  if (seam == Seam::kSameCall) return;
   call_began_at_ = now;
   cancels_until_ = now < old_input_until_ ? Instant() : now + kCancelsWithin - context_.Lag(kLinkTick);
   if (refusal_) Learn(std::exchange(refusal_, std::nullopt)->in_all);
-  if (seam_ == Seam::kMaybeAnyPiece) return;
-  aged_at_ = now;
+  seam == Seam::kNewCall ? orders_.written().Forget() : AgeKeys(rest);
   many_users_ &= wrote();
-  orders_.written().Age();
 }
 
 void Trail::OnRefused(Knowledge knowledge) {
@@ -161,6 +160,8 @@ void Trail::OnHangUp(const Flow& flow) {
   hung_up_at_ = context_.now;
   replies_at_hang_up_ = Replies();
   if (stalled_) fences_.Restart(AsSlowCall(), context_.now);
+  // Had their replies been left unread, it would have ended with a reset.
+  if (older_precede_pause_ && !HasUnread()) orders_.written().DropOlder();
   const bool has_read = !wrote() || (stream_->delivered() && !HasUnread());
   if (has_read && flow.closing && flow.answered && flow.consumed) return;
   if (has_read && wrote()) OnReadAll(flow);
@@ -197,7 +198,6 @@ void Trail::LookAfterHangUp(const Flow& flow) {
 }
 
 void Trail::Watch(const Flow& flow) {
-  ConfirmSeam(flow);
   if (std::exchange(replies_, orders_.given().for_client) != orders_.given().for_client) moved_at_ = context_.now;
   if (!stalled_) prolonged_at_ = moved_at_;
   // Some libraries time a whole call, so a few replies do not end a stall.
@@ -227,14 +227,7 @@ void Trail::Watch(const Flow& flow) {
     return;
   }
   if (hung_up()) watched_.reset();
-  if (doubtful || flow.paused) return context_.switchboard.LookAgain(session_);
-
-  // The call is over if its client has read every reply, and has sent nothing since. Where the next input could not
-  // prove that, it is looked for sooner than the next tick.
-  if (!local_ || !wrote() || hung_up() || !flow.answered || !flow.consumed) return;
-  const Duration rest = context_.now - moved_at_;
-  if (rest >= kPrompt && HasReadAll() && !lookout_.HasInput(*stream_)) return orders_.written().Forget();
-  if (rest < kLinkTick && (sends_ahead_ || Pipelines())) context_.switchboard.LookAgain(session_);
+  if (doubtful || flow.paused) context_.switchboard.LookAgain(session_);
 }
 
 void Trail::Tick(const Flow& flow) {
@@ -242,8 +235,12 @@ void Trail::Tick(const Flow& flow) {
   const bool writer_waits = !flow.answered && (refusal_ || Knows(Knowledge::kHasWritten));
   if (!wrote() && !writer_waits) return;
   if (!local_ && wrote()) LookForLostReplies();
-  if (local_ && wrote() && !flow.answered && SharesConnection(client_) && HasReadAll()) OnReadAll(flow);
+  if (local_ && wrote() && SharesConnection(client_) && HasReadAll()) OnReadAll(flow);
   Watch(flow);
+  if (!local_ || !wrote() || hung_up() || !flow.answered || !flow.consumed) return;
+  read_all_ = read_all_ || (client_.library.empty() && HasReadAll());
+  if (context_.now - moved_at_ >= kLongestPause && HasReadAll() && !lookout_.HasInput(*stream_))
+    orders_.written().Forget();
 }
 
 void Trail::OnReadAll(const Flow& flow) {
@@ -304,8 +301,9 @@ bool Trail::MayLackReplies(const Flow& flow, End end) {
   if (!flow.answered || !flow.consumed) return true;
   if (replies_while_reading_ == Replies()) return false;
   if (end == End::kFailed) {
-    // Jedis closes every connection with a reset, so its pools would fence their last writes again and again.
-    return owed() || !client_.library.starts_with("jedis") || moved_at_ - call_began_at_ >= kStalledAfter / 2;
+    // Jedis closes every connection with a reset, so its pools would fence their last writes again and again. Before
+    // version 5 it gives no name.
+    return owed() || !(IsOneOf(client_, {"jedis"}) ? moved_at_ - call_began_at_ < kStalledAfter / 2 : read_all_);
   }
   if (owed()) LookAfterHangUp(flow);
   return hung_up() ? owed() && may_be_gone() && !HasReadAll() : Pipelines() || !HasReadAll();
@@ -323,13 +321,13 @@ Instant Trail::JudgeReset() {
 
 // After a long rest, only a reset says that another machine's client has left replies unread.
 void Trail::ForgetIfRested(const Flow& flow) {
+  if (!local_ && older_precede_pause_) orders_.written().DropOlder();
   if (!local_ && flow.answered && flow.consumed && context_.now - moved_at_ >= kLongestPause && stream_->delivered())
     orders_.written().Forget();
 }
 
 void Trail::OnEnd(const Flow& flow, End end) {
   if (end != End::kHandedOn) {
-    ConfirmSeam(flow);
     if (stalled_ && !hung_up()) fences_.Restart(AsSlowCall(), context_.now);
     if (end == End::kClosed) ForgetIfRested(flow);
     const Instant origin = end == End::kFailed ? JudgeReset() : Instant::max();
@@ -361,7 +359,6 @@ Remains Trail::Export() {
                   .pipelines = Pipelines(),
                   .warned = known >= Knowledge::kOfLostWatch,
                   .write_warned = known >= Knowledge::kOfLostMulti,
-                  .sends_ahead = sends_ahead_,
                   .name = fmt::format("{} at {}{}{}", client_.permit ? client_.permit->user() : "anybody",
                                       client_.address.port == 0 ? "the Unix socket" : client_.address.host,
                                       program.empty() ? "" : " with ", program)};

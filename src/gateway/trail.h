@@ -7,12 +7,14 @@ namespace tercet::gateway {
 
 // Follows one connection's calls, and when it ends fences only what its library can still repeat or continue:
 //
-//  - the keys of the unfinished call's writes that may have reached a node, if the client may lack a reply of that
-//  call;
+//  - the keys of the unfinished call's writes that may have reached a node, if the client may lack a reply of it;
 //  - its watch and its open MULTI, unless the client has closed in order with every reply read.
 //
 // A client that has sent QUIT, or that hangs up within 100 ms of its call's start, repeats nothing. It has cancelled
 // the call or died, since no library is assumed to time out so soon and then send again.
+//
+// A pipeline may be written in pieces, each answered before the next comes, and a proxy or another machine takes replies
+// that the client has yet to read. So a call is taken to go back 5 to 10 s, unless its library's habits show its start.
 //
 // Between a hang-up and that verdict, the sender's other connections must wait. They do so first for the Lookout, and
 // then for a doubt among the Fences.
@@ -71,8 +73,8 @@ class Trail {
 
   // Returns whether that changes the sender.
   bool SetUser(std::string_view user);
-  // The connection has had `received` bytes. The others say how it stood before the latest of those.
-  void OnInput(uint64_t received, bool at_rest, const Flow& flow);
+  // The connection has had `received` bytes, and was `at_rest` before the latest of those.
+  void OnInput(uint64_t received, bool at_rest);
   void OnQuit() { stake_ = Stake::kNothing; }
   void OnHangUp(const Flow& flow);
   // Call the first after each step, and the second ten times a second.
@@ -86,8 +88,8 @@ class Trail {
   Remains Export();
 
  private:
-  // Libraries that buffer a long pipeline write it in pieces of at least this size.
-  static constexpr size_t kLeastPiece = 4 * kKiB;
+  // Less than a library's buffer, and than the first packet of a piece that fills it.
+  static constexpr size_t kLeastPiece = 1 * kKiB;
 
   enum class Peer : uint8_t {
     kConnected,
@@ -100,12 +102,7 @@ class Trail {
   // What is left to fence.
   enum class Stake : uint8_t { kNothing, kWrites, kWritesAndTransaction };
   // What input is that finds the connection at rest.
-  enum class Seam : uint8_t {
-    kNewCall,
-    kNewCallOrLastPiece,  // Of the call before it.
-    kMaybeAnyPiece,
-    kSameCall,
-  };
+  enum class Seam : uint8_t { kNewCall, kEither, kSameCall };
   struct Refusal {
     Instant at;
     uint64_t orders = 0;                     // Up to its own.
@@ -119,11 +116,8 @@ class Trail {
   bool cancels() const { return context_.now < cancels_until_; }
   uint64_t Replies() const { return orders_.written_replies().for_client; }
   bool Pipelines() const { return piece_bytes_ >= kLeastPiece; }
-  Seam FindSeam() const;
-  // Until its input ends with a whole command, the client may be stuck in the middle of a longer call.
-  void ConfirmSeam(const Flow& flow) {
-    if (flow.consumed && seam_ == Seam::kNewCall) orders_.written().DropOlder();
-  }
+  Seam FindSeam(uint64_t bytes) const;
+  void AgeKeys(Duration rest);
   std::optional<FarEnd> Look() const;
   // Both are false where the kernel can't tell.
   bool HasUnread() const { return !Look().value_or(FarEnd()).has_read_all(); }
@@ -159,7 +153,6 @@ class Trail {
 
   Peer peer_ = Peer::kConnected;
   Stake stake_ = Stake::kWritesAndTransaction;
-  Seam seam_ = Seam::kSameCall;  // The last.
   Knowledge known_;
   std::optional<Refusal> refusal_;  // The first that the client has yet to learn from.
 
@@ -180,7 +173,8 @@ class Trail {
   Instant sounded_at_;
   size_t undelivered_ = 0;   // As it was then.
   bool local_ = false;       // The kernel describes the client's socket.
-  bool sends_ahead_;         // As in Remains.
+  bool read_all_ = false;  // It was seen to have, since its last input.
+  bool older_precede_pause_ = false;  // The older of the written keys do.
   bool many_users_ = false;  // The written keys are not all of one user.
   bool stalled_ = false;     // It has waited long enough to give up.
   bool cut_off_ = false;     // Its machine has stopped acknowledging replies, so a hang-up would not arrive either.

@@ -6,8 +6,12 @@ namespace tercet::gateway {
 
 void WrittenKeys::Set::Add(Key key) {
   if (!slots && key.hash != 0) {
-    if (!keys.empty() && keys.back().hash == key.hash && keys.back().slot == key.slot) return;
+    if (!keys.empty() && keys.back() == key) return;
     if (keys.size() < kMostKeys) return keys.push_back(key);
+    // Unless that frees much room, it would have to be done again too soon.
+    std::ranges::sort(keys);
+    keys.erase(std::ranges::unique(keys).begin(), keys.end());
+    if (keys.size() <= kMostKeys * 3 / 4) return keys.push_back(key);
   }
   if (!slots) {
     slots = std::make_unique<std::bitset<kSlotCount>>();

@@ -54,6 +54,8 @@ class WrittenKeys {
   struct Key {
     Slot slot = 0;
     KeyHash hash = 0;  // Zero stands for the whole slot.
+
+    auto operator<=>(const Key&) const = default;
   };
   struct Pending {
     uint64_t order = 0;

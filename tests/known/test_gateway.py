@@ -60,13 +60,12 @@ def test_a_transaction_that_names_none_of_its_watched_keys_does_not_run_without_
 
 
 @known("FK1", seconds=10)
-def test_a_pipeline_of_large_pieces_does_not_fence_the_keys_of_the_one_before_it(tmp_path):
-    """The second follows so closely that it may be the last piece of the first."""
+def test_a_call_that_times_out_does_not_fence_the_keys_of_the_one_before_it(tmp_path):
+    """The library gives no name, so the two may be pieces of one pipeline."""
     with Cluster(tmp_path / "cluster", **SHAPE) as cluster:
-        for key in range(20):
-            client = Client((cluster.host, cluster.port))
-            assert client.ask(f"SET {key} {'v' * 5000}") == "+OK"
-            client.send(f"INCR other-{key}\r\n")
-            time.sleep(0.2)
-            client.close()
-            promised(Client((cluster.host, cluster.port)).ask(f"DEL {key}") == ":1", "a key was fenced with no doubt")
+        client = Client((cluster.host, cluster.port))
+        assert client.ask("SET earlier 1") == "+OK"
+        client.send("INCR last\r\n")
+        time.sleep(0.3)
+        client.close()
+        promised(Client((cluster.host, cluster.port)).ask("DEL earlier") == ":1", "a key was fenced with no doubt")

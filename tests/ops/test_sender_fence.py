@@ -104,8 +104,7 @@ def test_a_client_that_cancels_its_call_is_not_fenced(gateway, way):
 @WAYS
 def test_only_the_keys_of_the_unfinished_call_are_fenced(gateway, way):
     client, tag = connect(gateway, way), f"{{only-{way}}}"
-    assert client.ask(f"INCR {tag}earlier") == ":1"
-    time.sleep(0.5)
+    assert client.ask("CLIENT SETINFO LIB-NAME redis-py") == "+OK" and client.ask(f"INCR {tag}earlier") == ":1"
     hang_up_on_reply(client, f"INCR {tag}last")
     replies = [connect(gateway, way).ask(f"INCR {tag}{key}")[:10] for key in ("earlier", "other", "last")]
     assert replies == [":2", ":1", "-UNCERTAIN"]
@@ -123,6 +122,19 @@ def test_pieces_that_were_answered_before_the_next_came_belong_to_the_call(gatew
     time.sleep(0.3)
     client.close()
     assert {connect(gateway, way).ask(f"INCR {key}")[:10] for key in keys} == {"-UNCERTAIN"}
+
+
+@pytest.mark.parametrize("library", ["", "redis-py"])
+def test_they_belong_to_it_also_if_a_proxy_has_read_their_replies(gateway, library):
+    """The test reads as the proxy does. A library that buffers writes a small piece only before a large one."""
+    proxy, keys = connect(gateway), [f"proxied-{library}-{number}" for number in range(3)]
+    assert not library or proxy.ask(f"CLIENT SETINFO LIB-NAME {library}") == "+OK"
+    for key in keys:
+        assert proxy.ask(f"INCR {key}") == ":1"
+        time.sleep(0.2)
+        assert not library or proxy.ask(f"SET large {'v' * 7000}") == "+OK"
+    hang_up_on_reply(proxy, "PING")
+    assert {connect(gateway).ask(f"INCR {key}")[:10] for key in keys} == {"-UNCERTAIN"}
 
 
 def test_status_and_the_metrics_name_the_sender_whose_writes_are_fenced(tmp_path):

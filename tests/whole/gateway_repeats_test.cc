@@ -16,9 +16,6 @@ using Pipeline = std::vector<probe::Command>;
 // After a refusal, the gateway must see that it has been read before it runs another write of that slot.
 constexpr Duration kRest = 100ms;
 
-// With it, what a client has sent is large enough to be a piece of a longer pipeline.
-const probe::Command kFiller = {"ECHO", std::string(5 * kKiB, 'v')};
-
 class GatewayRepeats : public GatewayScript {
  protected:
   GatewayRepeats() : GatewayScript({}, {.threads = 2}) {}
@@ -47,6 +44,7 @@ class GatewayRepeats : public GatewayScript {
     for (std::string& reply : replies) reply = client.Next();
     return replies;
   }
+  void NameLibrary(const std::string& name) { ASSERT_EQ(app.Call({"CLIENT", "SETINFO", "LIB-NAME", name}), "OK"); }
   void GiveUpOn(const Pipeline& pipeline) {
     Send(app, pipeline);
     world.RunFor(1s);
@@ -137,10 +135,10 @@ TEST_F(GatewayRepeats, ARepeatThatStallsTooIsKnownTheThirdTime) {
 }
 
 TEST_F(GatewayRepeats, ARepeatThatStallsBeforeItsFirstWriteIsKnownTheThirdTime) {
-  const Pipeline pipeline = {{"RANGE", "a", "b"}, {"INCR", healthy}, {"RANGE", "a", "b"}, {"GET", held}, kFiller};
+  const Pipeline pipeline = {{"RANGE", "a", "b"}, {"INCR", healthy}, {"RANGE", "a", "b"}, {"GET", held}};
   Send(app, pipeline);
   ASSERT_THAT(Replies(app, 2), ElementsAre(StartsWith("-CLUSTERDOWN"), ":1"));
-  app.Send({"GET", held});
+  app.Send(pipeline.back());
   world.RunFor(1s);
   app.Close();
   Send(other, pipeline);
@@ -173,7 +171,7 @@ TEST_F(GatewayRepeats, AClientThatHasPausedIsNoLongerRepeating) {
 }
 
 TEST_F(GatewayRepeats, NorIsAPipelineThatWasAnsweredLongBeforeAPieceOfTheStalledOne) {
-  const probe::Command large = {"SET", healthy, std::string(5 * kKiB, 'v')};
+  const probe::Command large = {"SET", healthy, std::string(3 * kKiB, 'v')};
   ASSERT_EQ(app.Call(large), "OK");
   world.RunFor(6s);
   GiveUpOn({{"INCR", held}, {"GET", healthy}});
@@ -188,6 +186,7 @@ TEST_F(GatewayRepeats, ARepeatMayHaveOtherBytesAndComeMoreThanOnce) {
 }
 
 TEST_F(GatewayRepeats, OnlyTheKeysOfTheUnfinishedCallAreFenced) {
+  NameLibrary("redis-py");
   ASSERT_EQ(app.Call({"INCR", healthy + "earlier"}), ":1");
   GiveUpOn({{"MSET", healthy + "a", "1", healthy + "b", "1"}, {"GET", healthy + "read"}, {"GET", held}});
   EXPECT_EQ(other.Call({"INCR", healthy + "earlier"}), ":2");
@@ -196,9 +195,30 @@ TEST_F(GatewayRepeats, OnlyTheKeysOfTheUnfinishedCallAreFenced) {
 }
 
 TEST_F(GatewayRepeats, ACallThatOnlyReadFencesNothing) {
+  NameLibrary("go-redis(,go1.22)");
   ASSERT_EQ(app.Call({"INCR", healthy}), ":1");
   GiveUpOn({{"GET", held}});
   EXPECT_EQ(other.Call({"INCR", healthy}), ":2");
+}
+
+TEST_F(GatewayRepeats, SmallPiecesBetweenLargeOnesBelongToThePipelineOfALibraryThatBuffers) {
+  NameLibrary("redis-py");
+  for (const char* key : {"a", "b"}) {
+    ASSERT_EQ(app.Call({"INCR", healthy + key}), ":1");
+    ASSERT_EQ(app.Call({"SET", healthy, std::string(7 * kKiB, 'v')}), "OK");
+  }
+  GiveUpOn({{"GET", held}});
+  for (const char* key : {"a", "b"})
+    EXPECT_THAT(PlainClient(cluster, gateway).Call({"INCR", healthy + key}), StartsWith("-UNCERTAIN"));
+}
+
+TEST_F(GatewayRepeats, ManyWritesToAFewKeysDoNotFenceTheirSlot) {
+  Pipeline pipeline;
+  for (size_t i = 0; i < 2 * gateway::kMostKeys; ++i) pipeline.push_back({"INCR", healthy + std::to_string(i % 100)});
+  pipeline.push_back({"GET", held});
+  GiveUpOn(pipeline);
+  EXPECT_EQ(other.Call({"INCR", healthy + "other"}), ":1");
+  EXPECT_THAT(other.Call(pipeline.front()), StartsWith("-UNCERTAIN"));
 }
 
 TEST_F(GatewayRepeats, TheSlotsAreFencedOfKeysThatAreTooManyToKeep) {
@@ -232,7 +252,7 @@ TEST_F(GatewayRepeats, AClientThatHangsUpJustTooLateToHaveCancelledIsFenced) {
 }
 
 TEST_F(GatewayRepeats, OfALibraryThatSharesItsConnectionOnlyTheUnansweredCommandsAreFenced) {
-  ASSERT_EQ(app.Call({"CLIENT", "SETINFO", "LIB-NAME", "ioredis"}), "OK");
+  NameLibrary("ioredis");
   GiveUpOn({{"INCR", healthy + "answered"}, {"GET", held}, {"INCR", healthy}});
   EXPECT_EQ(other.Call({"INCR", healthy + "answered"}), ":2");
   EXPECT_THAT(other.Call({"INCR", healthy}), StartsWith("-UNCERTAIN"));
@@ -257,8 +277,7 @@ TEST_F(GatewayRepeats, OtherSlotsAndVersionedWritesPassTheFence) {
 }
 
 TEST_F(GatewayRepeats, TheFenceCoversWhatWasWrittenBeforeARestartAndOutlastsAnother) {
-  Send(app, {{"INCR", healthy}, kFiller});
-  ASSERT_EQ(Replies(app, 2).front(), ":1");
+  ASSERT_EQ(app.Call({"INCR", healthy}), ":1");
   gateway.Restart();
   world.RunFor(500ms);
   GiveUpOn({{"INCR", held}});
@@ -692,7 +711,6 @@ TEST_F(GatewayLosesAConnection, APipelineThatAnOperatorCutsIsNotRunAgain) {
   const std::string id = app.Call({"CLIENT", "ID"}).substr(1);
   PlainClient other(cluster, gateway);
   app.Send({"INCR", "n"});
-  app.Send(kFiller);
   world.RunFor(100ms);
   ASSERT_EQ(other.Call({"CLIENT", "KILL", "ID", id}), ":1");
   app.Send({"INCR", "n"});
