@@ -11,5 +11,3 @@
 **Cost.** For each watch that was cut off, one later transaction of that sender with no key is refused. At first it was one on every connection, which was [TM1](TM1-a-lost-watch-refused-every-heartbeat.md).
 
 **Test.** `GatewayLosesAConnection.ATransactionWithNoKey*` got `[]` and `[PONG]` without the fix.
-
-**Since 0.6.0.** This is open again, and wider: a lost watch refuses only transactions that name a watched key. `test_a_transaction_that_names_none_of_its_watched_keys*` is the expected failure. See [the fence by key](../fence-by-key.md).

@@ -11,5 +11,3 @@
 **Cost.** If a heartbeat takes that refusal, a late transaction with no key passes, as in [RL2](RL2-a-late-connection-forgot-its-lost-watch.md).
 
 **Test.** `GatewayLosesAConnection.AWatchThatWasCutOffCostsOneLateTransactionWithNoKey` got three refusals without the fix.
-
-**Since 0.6.0.** A transaction with no key is never refused. See [the fence by key](../fence-by-key.md).

@@ -1,7 +1,5 @@
 #include "gateway/dispatcher.h"
 
-#include <algorithm>
-
 #include "base/slot.h"
 #include "resp/commands/transaction.h"
 #include "resp/commands/versioned.h"
@@ -114,7 +112,6 @@ ConnectionState Dispatcher::Export() {
 Unfinished Dispatcher::Begun() const {
   Unfinished begun{.watched_slot = watched_slot(), .multi_slot = multi_slot()};
   for (const auto& [key, id] : watched().keys()) begun.watched.push_back(HashOfKey(key));
-  std::ranges::sort(begun.watched);
   return begun;
 }
 
@@ -172,10 +169,10 @@ inline void Dispatcher::Judge(const Command& command, Args args) {
     write_.slot = SlotOf(args[1]);
     verdict_ = gate_.Judge(write_);
   } else if (command.verb == resp::Verb::kExec && in_transaction()) {
-    write_ = {watched_slot().value_or(queued_slot_), true, queued_writes_, queued_reads_, Begun().watched};
+    write_ = {watched_slot().value_or(queued_slot_), true, queued_writes_, Begun().watched};
     // A check-and-set that is run again may write other keys, but it watches the same.
     if (write_.guarded()) write_.changed.insert(write_.changed.end(), write_.watched.begin(), write_.watched.end());
-    if (write_.slot != link::kNoSlot) verdict_ = gate_.Judge(write_);
+    verdict_ = gate_.Judge(write_);
   }
 }
 
@@ -279,7 +276,7 @@ std::optional<std::string> Dispatcher::Enqueue(const Command& command, Args args
     return error;
   }
   if (resp::IsOnKeys(command) && queued_slot_ == link::kNoSlot) queued_slot_ = SlotOf(args[1]);
-  if (resp::IsOnKeys(command)) HashKeys(command, args, command.group == Group::kWrite ? queued_writes_ : queued_reads_);
+  if (command.group == Group::kWrite) HashKeys(command, args, queued_writes_);
   weight_at_node_ += step.step_bytes();
   if (transaction_.empty()) transaction_ = kMulti;
   const std::string made = command.guard != nullptr ? link::CommandText(args) : "";
@@ -297,6 +294,7 @@ std::optional<std::string> Dispatcher::Enqueue(const Command& command, Args args
 }
 
 void Dispatcher::RunTransaction(std::optional<Slot> slot, bool writes) {
+  if (transaction_.empty() && verdict_ != Gate::Verdict::kRun) return TurnAway(link::kNoSlot, false);
   if (transaction_.empty()) return orders_.AddReply(Bytes(nullptr, "*0\r\n"));
   Bytes text(std::move(transaction_.append(kExec)));
   ClearTransaction();
@@ -328,7 +326,6 @@ void Dispatcher::ClearTransaction() {
   weight_at_node_ = 0;
   queued_slot_ = link::kNoSlot;
   queued_writes_ = std::vector<KeyHash>();
-  queued_reads_ = std::vector<KeyHash>();
   queued_.Clear();
 }
 

@@ -148,7 +148,6 @@ class Dispatcher final : public resp::Intake, Caller {
   std::string transaction_;
   Slot queued_slot_ = link::kNoSlot;
   std::vector<KeyHash> queued_writes_;
-  std::vector<KeyHash> queued_reads_;
   size_t weight_at_node_ = 0;  // What a node counts for it, against the same limit.
   resp::Charge queued_;
   bool replaying_ = false;  // The gateway before this one has answered these commands.

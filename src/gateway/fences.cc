@@ -67,7 +67,7 @@ bool Fold(const Fence& fence, std::span<Fence> others, Instant time) {
     kin->opened = std::min(kin->opened.load(), fence.opened.load());
     kin->raised = std::min(kin->raised.load(), fence.raised.load());
     RaiseTo(kin->until, fence.until.load());
-    kin->unwarned += fence.unwarned;
+    kin->AwaitWarnings(fence.unwarned);
     for (size_t i = 0; i < fence.slots.size(); ++i) kin->slots[i] |= fence.slots[i];
   }
   kin->claimed = false;
@@ -87,7 +87,12 @@ Instant Fences::Fence::forgotten_at() const {
   return until.load() + (now == Kind::kDoubt ? Duration() : now == Kind::kWrote ? kLongestCall : kLongestThought);
 }
 
-void Fences::Fence::OnWarned() { CountDown(unwarned); }
+void Fences::Fence::OnWarned(bool keyless) { CountDown(keyless ? unwarned_keyless : unwarned); }
+
+void Fences::Fence::AwaitWarnings(uint32_t connections) {
+  unwarned += connections;
+  unwarned_keyless += connections;
+}
 
 Fences::Detail* Fences::DetailOf(const Fence& fence) const {
   Detail& detail = details_->of_fences[&fence - table_->fences.data()];
@@ -99,6 +104,12 @@ bool Fences::Covers(const Fence& fence, KeyHash key) const {
   if (detail == nullptr || detail->key_count > kMostKeys) return true;
   const std::atomic<KeyHash>* cell = CellOf(*detail, key);
   return cell == nullptr || *cell == key;
+}
+
+bool Fences::CoversOnly(const Fence& fence, std::span<const KeyHash> keys) const {
+  const Detail* detail = DetailOf(fence);
+  return detail != nullptr && detail->key_count <= kMostKeys &&
+         std::ranges::count_if(keys, [&](KeyHash key) { return Covers(fence, key); }) >= detail->key_count;
 }
 
 void Fences::Add(Fence& fence, std::span<const Slot> slots, std::span<const KeyHash> keys) {
@@ -175,7 +186,7 @@ void Fences::Raise(Kind kind, const Cause& cause, std::span<const Slot> slots, s
         (keys.empty() ? detail->key_count <= kMostKeys : detail->key_count + keys.size() > kMostKeys))
       continue;
     Add(fence, slots, keys);
-    fence.unwarned += unwarned;
+    fence.AwaitWarnings(unwarned);
     LowerTo(fence.opened, opened);
     LowerTo(detail->origin, origin);
     RaiseTo(fence.until, now + kLength);
@@ -191,7 +202,7 @@ void Fences::Raise(Kind kind, const Cause& cause, std::span<const Slot> slots, s
     for (size_t i = 0; i < detail->name.size(); ++i) detail->name[i] = i < remains.name.size() ? remains.name[i] : '\0';
   }
   Add(*fence, slots, keys);
-  fence->unwarned += unwarned;
+  fence->AwaitWarnings(unwarned);
   Publish(*fence, kind);
 }
 
@@ -278,7 +289,7 @@ Fences::Fence* Fences::Claim(Kind kind, const Sender& sender, uint64_t client, I
     ++table_->version;  // So a gate that misses this one sees the wider one.
     fence.kind = Kind::kNone;
     fence.has_input = false;
-    fence.unwarned = fence.unused = 0;
+    fence.unwarned = fence.unwarned_keyless = 0;
     fence.host = sender.host;
     fence.user = sender.user;
     fence.program = sender.program;
@@ -343,7 +354,7 @@ void Fences::KeepTime(Instant now, bool serves) {
     const Instant until = fence.until;
     if (fence.kind == Kind::kNone || now < fence.forgotten_at()) continue;
     std::ranges::fill(fence.slots, 0);
-    fence.unwarned = 0;
+    fence.unwarned = fence.unwarned_keyless = 0;
     if (fence.until.load() != until) std::ranges::fill(fence.slots, UINT64_MAX);  // One was raised meanwhile.
   }
 }

@@ -49,7 +49,8 @@ class Fences {
     // When it stops mattering to anybody.
     Instant forgotten_at() const;
     // A connection has had its first call refused by it.
-    void OnWarned();
+    void OnWarned(bool keyless);
+    void AwaitWarnings(uint32_t connections);
 
     std::atomic<bool> claimed;  // It is being filled in.
     std::atomic<Kind> kind;
@@ -57,7 +58,7 @@ class Fences {
     // For a watch or a MULTI: how many connections were cut off, less those that have been warned since. A library may
     // connect again only for its next call, so until this is zero it holds for connections that open however late.
     std::atomic<uint32_t> unwarned;
-    std::atomic<uint32_t> unused;
+    std::atomic<uint32_t> unwarned_keyless;  // The same, for transactions with no key.
     std::atomic<uint64_t> host;
     std::atomic<uint64_t> user;
     std::atomic<uint64_t> program;
@@ -111,6 +112,8 @@ class Fences {
   bool Raise(const Remains& remains, Instant now, bool cut_off = false, Instant origin = Instant::max());
   // Requires: the fence has the key's slot.
   bool Covers(const Fence& fence, KeyHash key) const;
+  // Whether it is known to cover no key but these. Requires: they differ.
+  bool CoversOnly(const Fence& fence, std::span<const KeyHash> keys) const;
   void OnRefused(const Fence& fence, Instant now);
   // The earliest origin of the fences that have refused this sender since then. Instant::max() if there are none.
   Instant OriginOfRefusals(const Sender& sender, Instant since) const;

@@ -51,8 +51,13 @@ void Gate::OnTurnedAway(const Write& write, Verdict verdict) {
   const bool continues = verdict == Verdict::kMayContinue;
   context_.runtime.Count(crash ? "gateway.write_refused_after_crash" : "gateway.repeat_refused");
   if (blamed_ != nullptr) fences_.OnRefused(*blamed_, context_.now);
+  if (write.keyless()) {
+    // It may be only a heartbeat, and so tells the program nothing about its transactions with keys.
+    if (continues && !std::exchange(keyless_warned_, true)) blamed_->OnWarned(/*keyless=*/true);
+    return;
+  }
   if (continues && !trail_.Knows(Knowledge::kOfLostWatch) && std::exchange(warned_by_, blamed_) != blamed_)
-    blamed_->OnWarned();
+    blamed_->OnWarned(/*keyless=*/false);
   trail_.OnRefused(write.transaction && (continues || crash) ? Knowledge::kOfLostWatch
                    : continues                               ? Knowledge::kOfLostMulti
                                                              : Knowledge::kHasWritten);
@@ -171,16 +176,16 @@ Verdict Gate::MeetDoubt(const Fences::Fence& doubt, const Write& write) {
   return Verdict::kWait;
 }
 
+// A transaction need not name the keys that it watches, and one with no key vouches for what was read before it.
 Verdict Gate::MeetLostWatch(const Fences::Fence& fence, const Write& write, Instant now) const {
-  const auto lost = [&](KeyHash key) {
-    return fences_.Covers(fence, key) && !std::ranges::binary_search(write.watched, key);
-  };
-  if (!write.transaction || !fence.Has(write.slot) ||
-      (std::ranges::none_of(write.changed, lost) && std::ranges::none_of(write.read, lost))) {
-    return Verdict::kRun;
+  if (write.keyless()) {
+    const bool told = keyless_warned_ || !MayContinue(fence, now, fence.unwarned_keyless > 0);
+    return told && now >= fence.until.load() ? Verdict::kRun : Verdict::kMayContinue;
   }
+  if (!write.transaction || !fence.Has(write.slot)) return Verdict::kRun;
   if (write.watched.empty()) return Verdict::kMayContinue;
-  return trail_.Knows(Knowledge::kOfLostWatch) || !MayContinue(fence, now, false) ? Verdict::kRun : Verdict::kAbort;
+  const bool told = trail_.Knows(Knowledge::kOfLostWatch) || !MayContinue(fence, now, false);
+  return told || fences_.CoversOnly(fence, write.watched) ? Verdict::kRun : Verdict::kAbort;
 }
 
 }  // namespace tercet::gateway

@@ -9,18 +9,18 @@ namespace tercet::gateway {
 // Keeps one connection's writes from running if another connection of its sender has ended badly, or the gateway has.
 class Gate {
  public:
-  // A write command, or a transaction with keys.
+  // A write command, or a transaction.
   struct Write {
     // Whether a repeat of it would do harm.
     bool guarded() const { return !changed.empty(); }
     // Only a lost watch can make such a transaction wrong.
     bool only_reads() const { return transaction && changed.empty() && watched.empty(); }
+    bool keyless() const { return slot == kSlotCount; }
 
     Slot slot = 0;
     bool transaction = false;
     std::vector<KeyHash> changed;  // None if a repeat is harmless.
-    std::vector<KeyHash> read;
-    std::vector<KeyHash> watched;  // Sorted.
+    std::vector<KeyHash> watched;
   };
   enum class Verdict : uint8_t {
     kRun,
@@ -83,6 +83,7 @@ class Gate {
   std::vector<Fences::Fence*> near_;    // Those that may matter, as of that version.
   Fences::Fence* blamed_ = nullptr;     // For the last verdict.
   Fences::Fence* warned_by_ = nullptr;  // It counts this connection once, and holds to the end of that call.
+  bool keyless_warned_ = false;
   const Write* waiting_ = nullptr;
   Instant waiting_since_;
   bool awaits_client_ = false;    // And not just its thread.

@@ -47,18 +47,6 @@ def test_a_late_transaction_does_not_run_without_its_watch_though_another_was_re
         promised(transact() != "*1", "a transaction ran without its lost watch")
 
 
-@known("SL3", seconds=10)
-def test_a_transaction_that_names_none_of_its_watched_keys_does_not_run_without_its_watch(tmp_path):
-    with Cluster(tmp_path / "cluster", **SHAPE) as cluster:
-        watcher, operator = Client((cluster.host, cluster.port)), Client((cluster.host, cluster.port))
-        number = watcher.ask("CLIENT ID")[1:]
-        assert watcher.ask("WATCH {k}lock") == "+OK" and operator.ask(f"CLIENT KILL ID {number}") == ":1"
-        assert operator.ask("SET {k}lock theirs") == "+OK"
-        again = Client((cluster.host, cluster.port))
-        replies = [again.ask(command) for command in ("MULTI", "SET {k}data mine", "EXEC")]
-        promised(replies[-1] != "*1", "a transaction ran without its lost watch")
-
-
 @known("FK1", seconds=10)
 def test_a_call_that_times_out_does_not_fence_the_keys_of_the_one_before_it(tmp_path):
     """The library gives no name, so the two may be pieces of one pipeline."""

@@ -137,6 +137,16 @@ def test_they_belong_to_it_also_if_a_proxy_has_read_their_replies(gateway, libra
     assert {connect(gateway).ask(f"INCR {key}")[:10] for key in keys} == {"-UNCERTAIN"}
 
 
+def test_a_transaction_that_names_none_of_its_watched_keys_does_not_run_without_its_watch(gateway):
+    watcher, operator = connect(gateway), connect(gateway)
+    assert watcher.ask("AUTH billing billing-password") == "+OK"
+    number = watcher.ask("CLIENT ID")[1:]
+    assert watcher.ask("WATCH {k}lock") == "+OK" and operator.ask(f"CLIENT KILL ID {number}") == ":1"
+    again = connect(gateway)
+    replies = [again.ask(command) for command in ("AUTH billing billing-password", "MULTI", "SET {k}data 1", "EXEC")]
+    assert replies[-1].startswith("-UNCERTAIN")
+
+
 def test_status_and_the_metrics_name_the_sender_whose_writes_are_fenced(tmp_path):
     with Cluster(tmp_path / "cluster", **SHAPE) as cluster:
         client, sender = Client((cluster.host, cluster.port)), "default at 127.0.0.1 with billing"

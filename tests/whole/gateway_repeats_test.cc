@@ -395,13 +395,11 @@ TEST_F(GatewayLosesAConnection, AnOrderlyCloseFencesNeitherAWatchNorAMulti) {
   EXPECT_EQ(Transact(next), "[OK]");
 }
 
-TEST_F(GatewayLosesAConnection, ALostWatchRefusesOnlyTransactionsThatNameItsKey) {
-  Lose({{"WATCH", "{k}"}});
+TEST_F(GatewayLosesAConnection, ALostWatchRefusesTransactionsOfItsSlotThoughTheyDoNotNameItsKey) {
+  Lose({{"WATCH", "{k}lock"}});
   PlainClient next(cluster, gateway);
-  EXPECT_EQ(Transact(next, "{k}other"), "[OK]");
-  next.Call({"MULTI"});
-  EXPECT_EQ(next.Call({"EXEC"}), "[]");
-  EXPECT_THAT(Transact(next), StartsWith("-UNCERTAIN"));
+  EXPECT_EQ(Transact(next, "elsewhere"), "[OK]");
+  EXPECT_THAT(Transact(next, "{k}data"), StartsWith("-UNCERTAIN"));
 }
 
 TEST_F(GatewayLosesAConnection, AfterACrashTheRestOfAMultiDoesNotRunHoweverLateItsLibraryConnectsAgain) {
@@ -667,6 +665,35 @@ TEST_F(GatewayLosesAConnection, AThreadThatIsSlowToLookAtAStalledClientOnlyDelay
   EXPECT_EQ(app.Next(), ":1");
 }
 
+TEST_F(GatewayLosesAConnection, ATransactionWithNoKeyIsRefusedOnceAndHidesNoLostWatch) {
+  Lose({{"WATCH", "{k}"}});
+  PlainClient empty(cluster, gateway);
+  PlainClient pinging(cluster, gateway);
+  world.RunFor(20s);
+  for (const bool first : {true, false}) {
+    empty.Call({"MULTI"});
+    EXPECT_THAT(empty.Call({"EXEC"}), StartsWith(first ? "-UNCERTAIN" : "[]"));
+    pinging.Call({"MULTI"});
+    pinging.Call({"PING"});
+    EXPECT_THAT(pinging.Call({"EXEC"}), StartsWith(first ? "-UNCERTAIN" : "[PONG]"));
+  }
+  EXPECT_THAT(Transact(pinging), StartsWith("-UNCERTAIN"));
+}
+
+TEST_F(GatewayLosesAConnection, AWatchThatWasCutOffCostsOneLateTransactionWithNoKey) {
+  const std::string id = app.Call({"CLIENT", "ID"}).substr(1);
+  app.Call({"WATCH", "{k}"});
+  ASSERT_EQ(PlainClient(cluster, gateway).Call({"CLIENT", "KILL", "ID", id}), ":1");
+  world.RunFor(20s);
+  for (const char* expected : {"-UNCERTAIN", "[]", "[]"}) {
+    PlainClient late(cluster, gateway);
+    late.Call({"MULTI"});
+    EXPECT_THAT(late.Call({"EXEC"}), StartsWith(expected));
+  }
+  PlainClient with_keys(cluster, gateway);
+  EXPECT_THAT(Transact(with_keys), StartsWith("-UNCERTAIN"));
+}
+
 TEST_F(GatewayLosesAConnection, TheRestOfAMultiThatWasCutOffDoesNotRunHoweverLateItsLibraryConnectsAgain) {
   const std::string id = app.Call({"CLIENT", "ID"}).substr(1);
   app.Call({"MULTI"});
@@ -687,10 +714,10 @@ TEST_F(GatewayLosesAConnection, NorWithOnlyAPartOfIt) {
   PlainClient next(cluster, gateway);
   ASSERT_EQ(next.Call({"INCR", "heartbeat"}), ":1");
   ASSERT_EQ(next.Call({"WATCH", "{k}b"}), "OK");
-  EXPECT_EQ(Transact(next, "{k}a"), "(nil)");
+  EXPECT_EQ(Transact(next), "(nil)");
   PlainClient anew(cluster, gateway);
   ASSERT_EQ(anew.Call({"WATCH", "{k}a"}), "OK");
-  EXPECT_EQ(Transact(anew, "{k}a"), "[OK]");
+  EXPECT_EQ(Transact(anew), "[OK]");
 }
 
 TEST_F(GatewayLosesAConnection, AnOlderConnectionCanNotBeItsSequel) {

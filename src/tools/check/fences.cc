@@ -65,7 +65,7 @@ Fence FenceOf(const std::vector<const Operation*>& connection, const Options& op
 }
 
 bool MayContinue(const Operation& write, const Operation& lost_watch) {
-  return write.kind == Kind::kWrite && ShareAKey(write, lost_watch) && lost_watch.end_ns <= write.end_ns &&
+  return write.kind == Kind::kWrite && SlotOf(write) == SlotOf(lost_watch) && lost_watch.end_ns <= write.end_ns &&
          write.start_ns <= lost_watch.end_ns + kLongestThought;
 }
 
