@@ -70,7 +70,10 @@ class Gateway::Impl final : Switchboard {
 
   Health health() const {
     Health health{.request_bytes = context_.request_bytes, .reply_bytes = context_.reply_bytes};
-    ForEach([&health](Session& session) { health.held_requests += session.orders().held(); });
+    ForEach([&health](Session& session) {
+      health.held_requests += session.orders().held();
+      health.senders.insert(session.sender());
+    });
     bool in_touch = false;
     std::set<std::string> detours;
     std::set<std::string> unreached;

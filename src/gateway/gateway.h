@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -25,6 +26,7 @@ class Gateway {
     size_t held_requests = 0;  // They wait for the cluster, or for room.
     size_t request_bytes = 0;
     size_t reply_bytes = 0;
+    std::set<Sender> senders;
   };
 
   Gateway(Runtime& runtime, const Options& options, std::shared_ptr<Shared> shared);

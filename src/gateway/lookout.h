@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "base/units.h"
 #include "runtime/far_end.h"
@@ -25,6 +26,8 @@ class Lookout {
   virtual bool WatchesUpTo(uint64_t /*hang_up*/) { return false; }
   // Whether another process of the gateway still watches a connection that has ended.
   virtual bool HangUpElsewhere() { return false; }
+  // These processes, as in Shared::id, no longer count for that.
+  virtual void Overlook(std::vector<uint64_t> /*processes*/) {}
   virtual std::optional<FarEnd> FarEndOf(const Stream& /*stream*/) { return std::nullopt; }
   // How long ago the stream's latest input arrived. It may overstate that.
   virtual Duration AgeOfInput(const Stream& /*stream*/) { return {}; }

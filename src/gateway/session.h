@@ -18,6 +18,7 @@ class Session final : StreamHandler {
   ~Session() override { Detach(); }
 
   Orders& orders() { return dispatcher_.orders(); }
+  const Sender& sender() const { return dispatcher_.trail().sender(); }
   // Null once the client is gone.
   const Stream* stream() const { return stream_.get(); }
   bool idle() const { return !owes_replies() && (!stream_ || (dropped_ == 0 && stream_->queued_bytes() == 0)); }

@@ -6,8 +6,10 @@
 #include <sys/eventfd.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <array>
 #include <filesystem>
+#include <span>
 
 #include "base/text.h"
 
@@ -76,11 +78,15 @@ void HangUpBoard::AcceptInvitations() {
   });
 }
 
-bool HangUpBoard::AnotherIsReady() {
+std::vector<uint64_t> HangUpBoard::Others() {
   AcceptInvitations();
-  std::array<epoll_event, 2> events{};
-  const int count = epoll_wait(board_, events.data(), events.size(), 0);
-  return count > 1 || (count == 1 && events[0].data.u64 != process_);
+  std::array<epoll_event, 64> events{};
+  const int count = std::max(epoll_wait(board_, events.data(), events.size(), 0), 0);
+  std::vector<uint64_t> others;
+  for (const epoll_event& event : std::span(events).first(count)) {
+    if (const uint64_t process = event.data.u64; process != process_) others.push_back(process);
+  }
+  return others;
 }
 
 }  // namespace tercet::cli

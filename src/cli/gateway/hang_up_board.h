@@ -27,7 +27,8 @@ class HangUpBoard {
   Result<> Join(const posix::Fd& shown);
   // Call it several times a second.
   void AcceptInvitations();
-  bool AnotherIsReady();
+  // The other processes that are ready.
+  std::vector<uint64_t> Others();
 
  private:
   std::string SocketPath(uint64_t process) const;

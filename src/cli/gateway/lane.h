@@ -38,6 +38,7 @@ class Lane {
     gateway::Gateway::Health health;
     Counters counters;
     size_t connections = 0;
+    size_t unlisted = 0;  // Those whose senders `health` lacks.
     size_t to_pass_on = 0;
   };
 

@@ -7,6 +7,7 @@
 #include <csignal>
 #include <mutex>
 #include <ranges>
+#include <set>
 
 #include "base/quantity.h"
 #include "base/version.h"
@@ -203,6 +204,7 @@ class Process {
   void Place(Lane::Client client) {
     ++moves_;
     if (successor_ && successor_->open()) return successor_->Give(std::move(client));
+    siblings_.OnArrival();
     seats_[next_seat_++ % seats_.size()].lane->Admit(std::move(client));
   }
 
@@ -249,9 +251,17 @@ class Process {
     siblings_told_ = runtime_.Now();
     const bool hands_over = suitor_ || (replaced_at_ && siblings_told_ - *replaced_at_ <= kHurryAfter);
     const Siblings::Standing standing{.leaves = leaves, .hands_over = hands_over && !options_.gateway.tls};
+    std::set<gateway::Sender> senders;
     Instant awake = siblings_told_;
-    for (const Seat& seat : seats_) awake = std::min(awake, seat.awake);
-    siblings_.Exchange({.awake_ns = awake.time_since_epoch().count()}, standing, siblings_told_);
+    bool partial = false;
+    for (const Seat& seat : seats_) {
+      partial |= seat.as_of != moves_ || seat.census.unlisted > 0;
+      senders.insert(seat.census.health.senders.begin(), seat.census.health.senders.end());
+      awake = std::min(awake, seat.awake);
+    }
+    siblings_.Exchange(
+        {.awake_ns = awake.time_since_epoch().count(), .senders = {senders.begin(), senders.end()}, .partial = partial},
+        standing, siblings_told_);
   }
 
   // One that comes while another's fate is open is hung up on, and asks again.

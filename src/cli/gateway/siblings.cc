@@ -1,11 +1,14 @@
 #include "cli/gateway/siblings.h"
 
+#include <set>
+
 #include "base/codec.h"
 
 namespace tercet::cli {
 namespace {
 
 constexpr Duration kShortestTimeout = 800ms;  // After which a library repeats a write.
+constexpr size_t kMostDoubts = 128;           // Half of the places that the fences have for them.
 
 }  // namespace
 
@@ -19,28 +22,26 @@ void Siblings::Exchange(SiblingNote own, Standing standing, Instant now) {
   }
   const std::optional<std::vector<std::string>> texts = home_.ReadNotes();
   own.process = shared_.id;
-  own.partial = true;
   own.roster = std::move(own_.roster);
   own.listed_ns = own_.listed_ns;
   own_ = std::move(own);
   if (!texts) {
     // A process may stand still in the middle of its note.
     if (!torn_since_) torn_since_ = now;
-    if (now - *torn_since_ >= kShortestTimeout) Doubt(true, now);
+    if (now - *torn_since_ >= kShortestTimeout) Doubt({{.partial = true}}, now);
     return home_.WriteNote(Encode(own_));
   }
   torn_since_.reset();
   shared_.has_siblings = had_company_ = company || !texts->empty();
   Instant as_of = had_company_ ? now : Instant::max();
-  bool any_stands_still = false;
+  std::vector<SiblingNote> notes;
   std::vector<resp::RosterNote> rosters;
   for (const std::string& text : *texts) {
-    SiblingNote note = Decode<SiblingNote>(Bytes::Copy(text)).value_or(SiblingNote());
-    any_stands_still |= note.awake_ns != 0 && now - Instant(Duration(note.awake_ns)) >= kShortestTimeout;
+    SiblingNote& note = notes.emplace_back(Decode<SiblingNote>(Bytes::Copy(text)).value_or(SiblingNote()));
     rosters.push_back(std::exchange(note.roster, {}));
     as_of = std::min(as_of, Instant(Duration(note.listed_ns)));
   }
-  Doubt(any_stands_still, now);
+  Doubt(notes, now);
   const bool lists = had_company_ && !standing.hands_over;
   own_.roster = roster.Exchange(std::move(rosters), lists);
   own_.listed_ns = lists ? now.time_since_epoch().count() : 0;
@@ -48,14 +49,42 @@ void Siblings::Exchange(SiblingNote own, Standing standing, Instant now) {
   home_.WriteNote(Encode(own_));
 }
 
-// Any client may have given up on that process. So the doubt lasts until it wakes, and judges its clients, or ends.
-void Siblings::Doubt(bool any_stands_still, Instant now) {
-  if (!any_stands_still) {
-    if (doubt_ != nullptr) gateway::Fences::Withdraw(*std::exchange(doubt_, nullptr), shared_.id);
-  } else if (doubt_ == nullptr || !shared_.fences->Renew(*doubt_, shared_.id, now)) {
-    doubt_ = shared_.fences->PostDoubt({}, shared_.id, now);
-    if (doubt_ != nullptr) doubt_->has_input = true;
+void Siblings::OnArrival() {
+  if (had_company_ && !std::exchange(own_.partial, true)) home_.WriteNote(Encode(own_));
+}
+
+// They last until that process wakes, and judges its clients itself, or ends.
+void Siblings::Doubt(const std::vector<SiblingNote>& notes, Instant now) {
+  std::vector<uint64_t> doubted;
+  std::set<gateway::Sender> senders;
+  bool anybody = false;
+  for (const SiblingNote& note : notes) {
+    if (now - Instant(Duration(note.awake_ns)) < kShortestTimeout) continue;
+    doubted.push_back(note.process);
+    anybody |= note.partial;
+    for (gateway::Sender sender : note.senders) {
+      sender.user = 0;  // It may have logged in since.
+      senders.insert(sender);
+    }
   }
+  if (anybody || senders.size() > kMostDoubts) senders = {gateway::Sender()};
+  Doubts before = std::exchange(doubts_, {});
+  for (const gateway::Sender& sender : senders) {
+    if (auto known = before.extract(sender); known && shared_.fences->Renew(*known.mapped(), shared_.id, now)) {
+      doubts_.insert(std::move(known));
+    } else if (gateway::Fences::Fence* doubt = shared_.fences->PostDoubt(sender, shared_.id, now)) {
+      doubt->has_input = true;
+      doubts_[sender] = doubt;
+      // It may have taken the place of one that had lapsed.
+      std::erase_if(before, [doubt](const auto& entry) { return entry.second == doubt; });
+    }
+  }
+  shared_.lookout->Overlook(std::move(doubted));
+  Withdraw(before);
+}
+
+void Siblings::Withdraw(const Doubts& doubts) const {
+  for (const auto& [sender, doubt] : doubts) gateway::Fences::Withdraw(*doubt, shared_.id);
 }
 
 }  // namespace tercet::cli

@@ -7,6 +7,7 @@
 #include <sys/eventfd.h>
 #include <sys/ioctl.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <map>
@@ -74,7 +75,18 @@ class SocketLookout final : public gateway::Lookout {
     return !numbers_.empty() && *numbers_.begin() <= hang_up;
   }
 
-  bool HangUpElsewhere() override { return board_.AnotherIsReady(); }
+  bool HangUpElsewhere() override {
+    return std::ranges::any_of(board_.Others(), [this](uint64_t process) {
+      const std::lock_guard lock(mutex_);
+      return std::ranges::find(overlooked_, process) == overlooked_.end();
+    });
+  }
+
+  void Overlook(std::vector<uint64_t> processes) override {
+    const std::lock_guard lock(mutex_);
+    overlooked_ = std::move(processes);
+  }
+
   std::optional<FarEnd> FarEndOf(const Stream& stream) override { return posix::FarEndOf(stream); }
 
   // A Unix socket does not tell. That matters only if its client has already hung up.
@@ -116,6 +128,7 @@ class SocketLookout final : public gateway::Lookout {
   std::map<uint64_t, uint64_t> number_of_;  // By client.
   std::set<uint64_t> numbers_;
   std::set<uint64_t> failed_;
+  std::vector<uint64_t> overlooked_;
   uint64_t latest_ = 0;
   std::atomic<bool> any_ = false;
 };

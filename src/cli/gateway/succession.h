@@ -36,8 +36,8 @@ struct Passenger {
 
 // It lies in a process's marker, for the others that still serve.
 struct SiblingNote {
-  int64_t awake_ns = 0;                  // All its threads have run since then.
-  std::vector<gateway::Sender> senders;  // Only release 0.5.0 lists any.
+  int64_t awake_ns = 0;  // All its threads have run since then.
+  std::vector<gateway::Sender> senders;
   resp::RosterNote roster;
   int64_t listed_ns = 0;  // The roster has every connection that was open then.
   uint64_t process = 0;   // As in Shared::id.

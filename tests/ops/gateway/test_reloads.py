@@ -294,6 +294,20 @@ def test_an_old_process_that_freezes_before_it_has_handed_over_lets_no_write_run
     assert repeat.ask("INCR early").startswith("-UNCERTAIN") and repeat.ask("GET early") == "1"
 
 
+def test_an_old_process_that_freezes_holds_back_only_the_programs_that_it_serves(gateway):
+    path, old = f"{gateway.folder}/socket", gateway.pids[0]
+    first = Client(path)
+    assert first.ask(f"SETRANGE ballast {2**20 - 1} x") == f":{2**20}"
+    first.send("INCR held\r\n" + "GET ballast\r\n" * 20)  # Unread replies hold up its hand-over.
+    assert gateway.start()[0] == 0
+    time.sleep(1)  # It lists its senders meanwhile.
+    os.kill(old, signal.SIGSTOP)
+    time.sleep(2)
+    first.close()
+    assert subprocess.check_output(["redis-cli", "-s", path, "INCR", "innocent"]) == b"1\n"
+    assert Client(path).ask("INCR held").startswith("-UNCERTAIN")
+
+
 def test_a_restart_keeps_the_user_and_the_age_of_idle_clients(tmp_path):
     (tmp_path / "users").write_text("user default on nopass ~* +@all\nuser app on >app-password ~* +@all\n")
     (tmp_path / "users").chmod(0o600)
