@@ -142,6 +142,7 @@ def test_a_transaction_that_names_none_of_its_watched_keys_does_not_run_without_
     assert watcher.ask("AUTH billing billing-password") == "+OK"
     number = watcher.ask("CLIENT ID")[1:]
     assert watcher.ask("WATCH {k}lock") == "+OK" and operator.ask(f"CLIENT KILL ID {number}") == ":1"
+    assert watcher.input.read() == b""
     again = connect(gateway)
     replies = [again.ask(command) for command in ("AUTH billing billing-password", "MULTI", "SET {k}data 1", "EXEC")]
     assert replies[-1].startswith("-UNCERTAIN")

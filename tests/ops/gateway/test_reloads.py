@@ -294,18 +294,18 @@ def test_an_old_process_that_freezes_before_it_has_handed_over_lets_no_write_run
     assert repeat.ask("INCR early").startswith("-UNCERTAIN") and repeat.ask("GET early") == "1"
 
 
-def test_an_old_process_that_freezes_holds_back_only_the_programs_that_it_serves(gateway):
-    path, old = f"{gateway.folder}/socket", gateway.pids[0]
-    first = Client(path)
-    assert first.ask(f"SETRANGE ballast {2**20 - 1} x") == f":{2**20}"
-    first.send("INCR held\r\n" + "GET ballast\r\n" * 20)  # Unread replies hold up its hand-over.
-    assert gateway.start()[0] == 0
-    time.sleep(1)  # It lists its senders meanwhile.
-    os.kill(old, signal.SIGSTOP)
-    time.sleep(2)
-    first.close()
-    assert subprocess.check_output(["redis-cli", "-s", path, "INCR", "innocent"]) == b"1\n"
-    assert Client(path).ask("INCR held").startswith("-UNCERTAIN")
+def test_an_old_process_that_freezes_holds_back_only_the_programs_that_it_serves(tmp_path):
+    with Cluster(tmp_path / "cluster", tls=True, **SHAPE) as cluster, by_hand(cluster) as gateway:
+        tls = [f"--tls-ca-file={cluster.ca_file}", f"--tls-cert-file={cluster.dir}/tls/gateway-1.pem",
+               f"--tls-key-file={cluster.dir}/tls/gateway-1.key"]
+        assert gateway.start(*tls)[0] == 0
+        first = Client(gateway.address, cluster.ca_file)
+        assert first.ask("INCR held") == ":1" and gateway.start(*tls)[0] == 0
+        time.sleep(2)  # It lists its senders meanwhile.
+        freeze(gateway.pids[0])
+        time.sleep(2)
+        assert Client(f"{gateway.folder}/socket").ask("INCR innocent") == ":1"
+        assert Client(gateway.address, cluster.ca_file).ask("INCR held").startswith("-UNCERTAIN")
 
 
 def test_a_restart_keeps_the_user_and_the_age_of_idle_clients(tmp_path):
@@ -332,6 +332,7 @@ def test_a_repeat_at_the_new_process_does_not_outrun_the_hang_up_at_the_old_one(
         for key, first in enumerate(pool[:2]):
             first.send(f"INCR {key}\r\n")
             assert select.select([first.socket], [], [], 60)[0]
+            time.sleep(0.2)  # A client that hangs up sooner has not timed out.
             os.kill(old, signal.SIGSTOP)
             try:
                 first.close()
@@ -387,6 +388,7 @@ def test_no_repeat_outruns_a_hang_up_at_an_old_process_that_handed_nothing_to_th
         repeat = connect()
         first.send("INCR n\r\n")
         assert select.select([first.socket], [], [], 60)[0]
+        time.sleep(0.2)  # A client that hangs up sooner has not timed out.
         os.kill(old, signal.SIGSTOP)
         try:
             first.close()
