@@ -63,3 +63,30 @@ The fence's files did not shrink: keys, the second file, the chain and the sende
 
 Both tests of `test_innocence.py` fail with 0.5.0, whose shared counter is never served again. So do 10 of the 13 new cases of `test_sender_fence.py` and `test_stops.py`. The others hold what 0.5.0 did right: pieces, and a reset on a Unix socket.
 The new tests in the simulator were not run against the old code.
+
+## What a second try found
+
+A model that did not write the change tried it with redis-py 7 and redis-rb 4.8: locally, from another network namespace, and through HAProxy 2.6. Three things were worse than in 0.5.0. The sections above describe the first design.
+
+| What broke | How it showed | Now |
+|---|---|---|
+| The start of a call | Through HAProxy, redis-py's pipeline of 6 counters timed out, and all 6 counted twice. Three simulated tests had been padded to pass | All count once, and the padding is gone |
+| A lost watch | `WATCH lock`, `MULTI`, `SET data`, `EXEC` ran unwatched on the next connection ([SL3](bugs/SL3-a-transaction-with-no-key-passed-a-lost-watch.md)) | It covers its slot again. The orderly close alone cures PR4 |
+| A frozen older process | Every sender's plain writes were refused while it lived | Processes list their senders again |
+
+**The start of a call.** The kernel's word that all replies are read proves nothing behind a proxy, and no proxy can be recognized. So only a library's habits may shorten the 5 to 10 s.
+
+| Option | Result |
+|---|---|
+| Always keep 5 to 10 s | Right, but one cancelled `GET` in a container would fence all those keys, which is PR1 |
+| Hold a write to an earlier key, and refuse it only if more input follows | Not built. A repeat that pauses between its pieces would pass |
+| Trust small calls only of libraries that buffer their pipelines | Chosen. redis-py writes a small piece before a large value, so a call ends only between two small ones |
+
+"Small" is under 1 KiB, since the first packet of a large piece may arrive alone. A busy connection now drops repeated keys before it falls back to slots.
+The cost is that a nameless library's timeout fences its last 5 to 10 s on the gateway's machine too. PR1 to PR5 stayed right.
+
+**Still open.** From another namespace, the services of PR1 and PR2 had no refusal in one run. But a service that cancels one request in ten had 1,779 of 2,427 answered writes to its shared counter refused in a minute, and 80 of 6,628 to other keys.
+Each cancellation with a reply unread is a reset, which the gateway can't tell from the network's. And a proxy that is killed within 100 ms of a call's start passes for a client that cancels (reasoned, not run).
+redis-rb did not send its pipeline again after a timeout, so it showed nothing.
+
+The three new tests on real processes fail with the first design: `test_they_belong_to_it_also*`, `test_a_transaction_that_names_none*` and `test_an_old_process_that_freezes_holds_back*`.

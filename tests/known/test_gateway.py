@@ -1,10 +1,11 @@
 """What a gateway still gets wrong."""
 
 import socket
+import sys
 import time
 
 from known.marks import known, promised
-from ops.gateways import SHAPE, Client, by_hand
+from ops.gateways import SHAPE, Client, by_hand, on_another_machine, open_to_other_machines
 from support.cluster import Cluster
 
 
@@ -57,3 +58,21 @@ def test_a_call_that_times_out_does_not_fence_the_keys_of_the_one_before_it(tmp_
         time.sleep(0.3)
         client.close()
         promised(Client((cluster.host, cluster.port)).ask("DEL earlier") == ":1", "a key was fenced with no doubt")
+
+
+@known("FK2", seconds=10)
+def test_a_client_in_a_container_that_cancels_its_call_is_not_fenced(tmp_path):
+    """Its reply is unread, so it closes with a reset."""
+    script = """
+import socket, sys
+for _ in range(2):
+    with socket.create_connection(("10.9.9.1", int(sys.argv[1]))) as client:
+        client.sendall(b"AUTH meter-password\\r\\n")
+        assert client.recv(99) == b"+OK\\r\\n"
+        client.sendall(b"INCR n\\r\\n")
+        print(client.recv(99, socket.MSG_PEEK).decode().split()[0])
+"""
+    with open_to_other_machines(tmp_path) as (cluster, port, launch):
+        replies = on_another_machine(cluster, launch(), sys.executable, "-c", script, port).communicate()[0].split()
+        assert len(replies) == 2 and replies[0] == ":1"
+        promised(replies[1] == ":2", "a call that was cancelled raised a fence")
