@@ -13,8 +13,9 @@ namespace tercet::gateway {
 // A client that has sent QUIT, or that hangs up within 100 ms of its call's start, repeats nothing. It has cancelled
 // the call or died, since no library is assumed to time out so soon and then send again.
 //
-// A pipeline may be written in pieces, each answered before the next comes, and a proxy or another machine takes replies
-// that the client has yet to read. So a call is taken to go back 5 to 10 s, unless its library's habits show its start.
+// A pipeline may be written in pieces, each answered before the next comes, and a proxy or another machine takes
+// replies that the client has yet to read. So a call is taken to go back 5 to 10 s, unless its library's habits show
+// its start.
 //
 // Between a hang-up and that verdict, the sender's other connections must wait. They do so first for the Lookout, and
 // then for a doubt among the Fences.
@@ -171,13 +172,13 @@ class Trail {
   Instant hung_up_at_;
   Instant listens_until_;
   Instant sounded_at_;
-  size_t undelivered_ = 0;   // As it was then.
-  bool local_ = false;       // The kernel describes the client's socket.
-  bool read_all_ = false;  // It was seen to have, since its last input.
-  bool older_precede_pause_ = false;  // The older of the written keys do.
-  bool many_users_ = false;  // The written keys are not all of one user.
-  bool stalled_ = false;     // It has waited long enough to give up.
-  bool cut_off_ = false;     // Its machine has stopped acknowledging replies, so a hang-up would not arrive either.
+  size_t undelivered_ = 0;            // As it was then.
+  bool local_ = false;                // The kernel describes the client's socket.
+  bool read_all_ = false;             // A tick has seen that since its last input.
+  bool older_precede_pause_ = false;  // The older written keys came before a long rest.
+  bool many_users_ = false;           // The written keys are not all of one user.
+  bool stalled_ = false;              // It has waited long enough to give up.
+  bool cut_off_ = false;  // Its machine has stopped acknowledging replies, so a hang-up would not arrive either.
   bool deserted_ = false;
 };
 
