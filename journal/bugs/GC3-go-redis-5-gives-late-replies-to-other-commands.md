@@ -30,8 +30,11 @@ So a reply that is kept back now counts as progress, a pipeline that makes progr
 One gateway seed in 500 then showed that close for a client that plainly streamed, in pieces of over 1 KiB. One that begins three pipelines while it is owed replies now counts as streaming, whatever their size.
 
 **Streams.** Under the old rule a stream's nil still waited for all dispatched commands, or for the next pipeline to begin. A busy stream always has commands under way, and its input seldom ends between two, so replies stood for up to 0.8 s.
-Now nothing is held from the moment that a client is seen to stream until it has had all its replies. Never holding again on that connection was simpler, but the packets of one long call of go-redis can pass for a stream, and the connection then stays in its pool.
-`GatewayWaits.AStreamGetsItsNilsAtOnce` failed with the old rule, and `ANilWaitsAgainOnAConnectionThatOncePassedForAStream` with the simpler one. The price is that a pipeline which passes for a stream has no guard from that point on.
+The first cure held nothing while a client was seen to stream. A model that did not write it showed that this gave go-redis a new wrong reply: four packets of one call that end between commands pass for a stream, and a nil behind them left before a stalled command. No rule on how input arrives can tell the two apart.
+
+The library heeds only the first nil that it takes for an error. "Hold nothing once a nil has left" is still wrong, since it reads the nil of `SET NX` as a plain false. So a stream's nil is let through only if one of its own kind came before it in what is surely the same call. The kinds are reads and versioned writes.
+That assumes only that a program does not read the replies of `IFNEWER` in two ways within one pipeline. A stream that has given no name still waits for the first nil of each kind, and behind errors. What that costs under load was not measured.
+`GatewayWaits.ANilWaitsInACallThatPassesForAStream` failed with the first cure, and `AStreamGetsItsNilsAtOnce` with the old rule.
 
 **Cost.** In an outage, a client with no name gets nothing from its first nil on until its pipeline is done. If the nil had already left, it may lose its connection.
 

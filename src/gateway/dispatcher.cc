@@ -231,6 +231,8 @@ void Dispatcher::Submit(Bytes text, Slot slot, Sort sort, bool writes) {
     for (const KeyHash key : write_.changed) orders_.written().OnTaken(orders_.taken(), slot, key);
   }
   orders_.Add(std::move(text), slot, sort, Flags(writes, client_.protocol));
+  const bool versioned = sort == Sort::kWrite && !write_.guarded();
+  orders_.ExpectNil(versioned ? Order::Nil::kStale : sort == Sort::kRead ? Order::Nil::kAbsent : Order::Nil::kOther);
 }
 
 void Dispatcher::RunOnKeys(const Command& command, Args /*args*/, Slot slot) {

@@ -12,6 +12,8 @@ struct Order {
   enum class State : uint8_t { kHeld, kSent, kDone };
   // Replies of one sort are taken to be of much the same size.
   enum class Sort : uint8_t { kWrite, kRead, kScan, kTransaction };
+  // What a nil would say: that a key is absent, or that a versioned write is stale.
+  enum class Nil : uint8_t { kOther, kAbsent, kStale };
 
   // For one that the gateway has made itself.
   struct Question {
@@ -36,6 +38,7 @@ struct Order {
   uint16_t next = 0;  // How far ahead the slot's next order is. Zero if there is none.
   State state = State::kHeld;
   Sort sort = Sort::kRead;
+  Nil nil = Nil::kOther;
   uint8_t flags = 0;            // What the client wishes: link::kWrites, kResp3, kFromBackup and kLocal.
   uint8_t sent_flags = 0;       // What the node was told.
   uint8_t room = 0;             // As in link::Header.

@@ -26,7 +26,7 @@ void WriteError(Outlet& outlet, Stream& output, std::string_view error) {
   outlet.Write(output, error);
 }
 
-bool IsNilOrError(std::string_view reply) { return reply.starts_with('-') || reply == "$-1\r\n" || reply == "*-1\r\n"; }
+bool IsNil(std::string_view reply) { return reply == "$-1\r\n" || reply == "*-1\r\n"; }
 
 }  // namespace
 
@@ -76,6 +76,7 @@ Order& Orders::Push() {
   PrefetchBytes(&At(tail_ + 2), sizeof(Order));
   Order& order = At(tail_++);
   order.next = 0;
+  order.nil = Order::Nil::kOther;
   order.number = context_.next_number;
   return order;
 }
@@ -388,9 +389,12 @@ void Orders::Deliver(Stream* output) {
       continue;
     }
     outlet_.WriteOks(output, std::exchange(oks, 0));
-    if (for_client && head_ >= whole_from_ && IsNilOrError(order.text.view())) outlet_.Keep(given());
+    const bool nil = IsNil(order.text.view());
+    const bool waits = nil ? !(streams_ && nils_.Include(order.nil)) : order.text.view().starts_with('-');
+    if (for_client && head_ >= whole_from_ && waits) outlet_.Keep(given());
     // Left in the ring, replies stay under its bound.
     if (output != nullptr && output->queued_bytes() >= context_.most_client_reply_bytes) return;
+    if (nil) nils_.OnGiven(order.nil);
     Bytes reply = std::exchange(order.text, {});
     const std::unique_ptr<Order::Question> question = std::move(order.question);
     room_.Release(reply.size());

@@ -7,6 +7,7 @@
 #include "base/buffer.h"
 #include "base/check.h"
 #include "base/ring.h"
+#include "gateway/earlier_nils.h"
 #include "gateway/outage_clock.h"
 #include "gateway/outlet.h"
 #include "gateway/reply_room.h"
@@ -80,6 +81,13 @@ class Orders {
   void AddReply(Bytes reply);
   // The next commands are a new pipeline. If it is to be answered `whole`, the outlet keeps its first nil or error.
   void BeginPipeline(bool whole) { whole_from_ = whole ? tail_ : kNone; }
+  // The client streams, so no nil is kept that EarlierNils finds harmless.
+  void NoteStream() { streams_ = true; }
+  // For the order that has just been added.
+  void ExpectNil(Order::Nil kind) {
+    nils_.OnTaken(tail_ - 1, head_);
+    At(tail_ - 1).nil = kind;
+  }
   // The client may have given up, and be about to send its commands again. So those that wait are soon withheld.
   void Hurry() { hurried_ = true; }
   // The client has killed itself, so its orders came before that, and still run.
@@ -213,6 +221,7 @@ class Orders {
   bool writing_ = false;  // Whether they are writes.
   uint64_t prefetched_ = 0;
   uint64_t whole_from_ = kNone;
+  EarlierNils nils_;
   uint64_t questions_answered_ = 0;
   Outlet outlet_{context_.reply_bytes};
   SlotMap<Lane> lanes_;
@@ -231,6 +240,7 @@ class Orders {
   Slab slab_;
   OutageClock outage_clock_;
   WrittenKeys written_;
+  bool streams_ = false;
   bool hurried_ = false;
   bool spared_ = false;
   bool abandoned_ = false;

@@ -65,8 +65,9 @@ size_t Session::OnInput(const Bytes& input) {
                       context_.now)) {
       if (orders().outlet().kept_from()) orders().outlet().Release(stream_.get());
       // Libraries that name themselves have no need of that, and some share a connection among all their callers.
-      orders().BeginPipeline(dispatcher_.client().library.empty() && !call_.streaming());
+      orders().BeginPipeline(dispatcher_.client().library.empty());
     }
+    if (call_.streams()) orders().NoteStream();
     received_ = received;
   }
   closing_ |= dispatcher_.card().killed();

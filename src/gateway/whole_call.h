@@ -11,9 +11,7 @@ namespace tercet::gateway {
 // says where a pipeline ends.
 //
 // The library writes a pipeline with one call, and nothing more until it has all replies. A client that is seen to do
-// otherwise is `streaming` until it has had all its replies, and none of them waits meanwhile. From then on it
-// `streams`, and its replies never wait for input that has yet to be dispatched. They do wait for the rest, since the
-// packets of one long call can pass for a stream, and the library's later pipelines must not pay for that.
+// otherwise `streams`, and its replies never wait for input that has yet to be dispatched.
 class WholeCall {
  public:
   // How things stand with the connection.
@@ -23,19 +21,18 @@ class WholeCall {
     bool paused = false;
   };
 
-  // Returns whether that ends the wait of earlier replies. `owed` says that the client lacks some replies.
+  // Returns whether that begins another pipeline. `owed` says that the client lacks some replies.
   bool OnInput(std::string_view piece, bool consumed, bool owed, Instant now) {
     const bool begins = consumed && !(owed && !streams_ && piece_ == Piece::kLarge && now - input_at_ < kLongestGap);
     overlaps_ = owed ? overlaps_ + (begins ? 1 : 0) : 0;
-    streaming_ = owed && (streaming_ || overlaps_ > kMostOverlaps || piece_ == Piece::kLast ||
-                          (!begins && now - began_at_ > 2 * kTimeout));
-    streams_ |= streaming_;
+    streams_ |= overlaps_ > kMostOverlaps;
+    streams_ |= owed && (piece_ == Piece::kLast || (!begins && now - began_at_ > 2 * kTimeout));
     piece_ = piece.size() >= kLargePiece   ? Piece::kLarge
              : piece.size() >= kLeastPiece ? Piece::kMiddling
              : piece.ends_with('\n')       ? Piece::kLast
                                            : Piece::kTorn;
     input_at_ = now;
-    if (!begins) return streaming_;
+    if (!begins) return false;
     began_at_ = now;
     exposed_ = false;
     return true;
@@ -52,7 +49,6 @@ class WholeCall {
     piece_ = Piece::kLarge;
     return true;
   }
-  bool streaming() const { return streaming_; }
   bool streams() const { return streams_; }
 
   // Other libraries time each read, so a pipeline that meets no outage must not fall silent for long.
@@ -84,7 +80,6 @@ class WholeCall {
   Instant began_at_;
   Instant input_at_;
   Piece piece_ = Piece::kLast;
-  bool streaming_ = false;
   bool streams_ = false;
   bool exposed_ = false;
 };

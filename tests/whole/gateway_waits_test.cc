@@ -143,6 +143,38 @@ TEST_F(GatewayWaits, AStreamGetsItsNilsAtOnce) {
   }
 }
 
+// Each packet of the call ends between two commands. go-redis takes the nil of SET NX for a plain false.
+TEST_F(GatewayWaits, ANilWaitsInACallThatPassesForAStream) {
+  const std::string absent = KeyElsewhere("k");
+  const std::string present = absent + "present";
+  ASSERT_EQ(app.Call({"SET", present, "v"}), "OK");
+  ASSERT_EQ(app.Call({"GET", absent}), "(nil)");
+  ASSERT_EQ(app.Call({"GET", "k"}), "(nil)");
+  world.SlowLink(gateway.host(), cluster.host(cluster.OwnerOf(absent)), {.delay = 20ms});
+  cluster.host("control-1").Pause(true);
+  cluster.host(cluster.OwnerOf("k")).Kill();
+  constexpr int kPackets = 5;
+  constexpr int kWrites = 100;
+  for (int i = 0; i < kPackets; ++i, world.RunFor(1ms))
+    app.stream().Write(Times(kWrites, "SET " + present + " v NX\r\n"));
+  app.stream().Write("GET " + absent + "\r\nGET k\r\n");
+  world.RunFor(3s);
+  EXPECT_EQ(app.replies_waiting(), kPackets * kWrites);
+}
+
+TEST_F(GatewayWaits, AStreamOfStaleWritesGetsItsNilsAtOnce) {
+  const std::string write = "k v IFNEWER 1\r\n";
+  ASSERT_EQ(app.Call({"SET", "k", "v", "IFNEWER", "2"}), "OK");
+  world.SlowLink(gateway.host(), cluster.host(cluster.OwnerOf("k")), {.delay = 2ms});
+  app.stream().Write("SET " + write);
+  world.RunFor(1ms);
+  app.stream().Write("SET ");
+  for (size_t sent = 1; sent < 200; ++sent, world.RunFor(1ms)) {
+    ASSERT_LT(sent, app.replies_waiting() + 30);
+    app.stream().Write(write + "SET ");
+  }
+}
+
 TEST_F(GatewayWaits, ANilWaitsAgainOnAConnectionThatOncePassedForAStream) {
   const std::string absent = KeyElsewhere("k");
   ASSERT_EQ(app.Call({"GET", "k"}), "(nil)");
