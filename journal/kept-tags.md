@@ -29,3 +29,8 @@ Keeping it whenever the epoch's number rose by one was shorter, and misses the f
 
 A shard can return before the sweep has passed. So the sweep erases only what the shard's set of hashes does not know. Shards that did not fit are listed again once a sixteenth of the room is free.
 Each of the four tests of `TagDirectory` failed without its part of this.
+
+## A second look
+
+A model that did not write it ran a source and a following standby on real processes, with a new tag in every write. Nodes of both were killed and paused 16 times. The archive was given a hole, so that the standby loaded every shard again. The source was purged, and the standby promoted.
+None of 28,755 calls of `RANGE` missed a key that a `GET` had found just before, and no walk with `SCAN` did. Salvages were only read.

@@ -63,3 +63,32 @@ Moves still end. No move of a standby makes the excess over the shares less even
 ## Seen to fail
 
 With the earlier placement, every case of `Fleets/Standbys` failed but the three that have no zone to lose.
+
+## A second look
+
+A model that did not write it tried the following.
+
+**A rolling upgrade,** with nine write nodes, 1,024 shards and 10,000 writes a second, once on a busy machine. The first new leader kept the cluster unhealthy for 37 s, with 592 epochs. A leader of 0.5.0 then undid it all in 2 s, with 727, and the next new one took 36 s again.
+No answer was wrong. Now the spreading waits for `tercet upgrade`, after which no old controller can lead. `test_standbys_are_spread_only_by_tercet_upgrade` failed without that.
+
+**Placement alone,** in 43 fleets of 2 to 60 write nodes, with 16 to 4,096 shards and zones as uneven as 12, 1 and 1. Each lost a zone and single nodes, and always came to rest. But a zone that returned stayed at the low end of its band, which a loosened test had hidden.
+So an owner that has fallen below its band now gathers for any gain until it has its share.
+
+| Fewest and most shards of an owner, after a zone's return | 9 write nodes | 12 | 15 | 20 |
+|---|---|---|---|---|
+| Release 0.5.0 | 113, 117 | 82, 90 | 66, 73 | 49, 53 |
+| Gathering only for half a peer | 102, 120 | 77, 90 | 62, 75 | 47, 57 |
+| And for any gain while filling | 107, 120 | 79, 90 | 63, 74 | 50, 52 |
+
+The rest of the gap is probably what trades closed.
+
+**An heir can still gain over a quarter** where zones are uneven: up to 40% with 4, 3 and 3 write nodes, and all of an owner's shards with 12, 1 and 1. A standby may not displace the voting backup, so a shard often has only one zone for it. Release 0.5.0 had 55% and the same.
+
+**The tests that had been loosened.**
+
+| Test | Now |
+|---|---|
+| Bounds on peers | The old numbers. Only a write node's six further standbys are left out of the count |
+| `ALostZoneLeaves*` | As it was. It failed without the rule for filling |
+| `ShortAbsencesLeaveNoTrace` | All peers but those among write nodes are exactly as before. In all there are no more, and the most rises by one at most |
+| `AMapThatKeepsChanging*` | Eight standbys name more nodes in each failover, so it can't stay. 0.5.0 sent 13,289 updates under a limit of 14,000, and eight standbys 15,648. News of readers now waits for the round, which makes it 14,905, under a limit of 15,500 |

@@ -84,4 +84,7 @@ inline constexpr Feature kSourceLease{5};
 // Each archived second has an era, which counts the confirmed steps back of the clocks.
 inline constexpr Feature kEras{5};
 
+// An owner has about eight standbys. An older controller would gather them into two again whenever it led.
+inline constexpr Feature kEightStandbys{5};
+
 }  // namespace tercet::features

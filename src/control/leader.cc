@@ -96,6 +96,7 @@ void Leader::Tick() {
 }
 
 void Leader::Advance() {
+  fleet_.SetStandbys(features::kEightStandbys.In(upgrader_.Settled()) ? kStandbys : kStandbysBeforeUpgrade);
   if (stage_ == Stage::kFounding) Found(std::nullopt);
   if (stage_ == Stage::kListening && metadata_store_.idle()) {
     const auto accounted_for = [this](const auto& entry) {

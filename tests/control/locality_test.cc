@@ -47,14 +47,10 @@ class Locality : public Planning {
     return fleet->Of(node).shards(Duty::kMerger).size() + fleet->Of(node).shards(Duty::kBackup).size();
   }
 
-  static double Mean(const std::multiset<size_t>& peers) {
-    return static_cast<double>(std::reduce(peers.begin(), peers.end())) / static_cast<double>(peers.size());
-  }
-
   void ExpectFewPeersAndEvenShares(double mean_peers, size_t most_peers) {
-    const std::multiset<size_t> peers = PeerCounts();
-    RecordProperty(fmt::format("peers_of_{}", peers.size()), fmt::format("{:.1f}, {}", Mean(peers), *peers.rbegin()));
-    EXPECT_LE(Mean(peers), mean_peers);
+    const std::multiset<size_t> peers = PeerCounts(kStandbys);
+    EXPECT_LE(static_cast<double>(std::reduce(peers.begin(), peers.end())) / static_cast<double>(peers.size()),
+              mean_peers);
     EXPECT_LE(*peers.rbegin(), most_peers);
     for (const auto& [role, duty] :
          {std::pair(Role::kWrite, Duty::kOwner), {Role::kMerge, Duty::kMerger}, {Role::kBackup, Duty::kBackup}}) {
@@ -70,10 +66,12 @@ class Locality : public Planning {
   std::mt19937 random_{1};
 };
 
-TEST_F(Locality, ShortAbsencesCopyNothingAndAddNoPeers) {
+TEST_F(Locality, ShortAbsencesLeaveNoTrace) {
+  constexpr size_t kAny = SIZE_MAX;
   for (const auto& [size, shards] : sizes) {
     Begin(size, shards);
-    const std::multiset<size_t> before = PeerCounts();
+    const std::multiset<size_t> before = PeerCounts(kAny);
+    const std::multiset<size_t> with_standbys = PeerCounts();
     for (size_t left = size; left > 0; --left) {
       const NodeId node = AnyNode();
       Set(node, Presence::kAway);
@@ -81,7 +79,11 @@ TEST_F(Locality, ShortAbsencesCopyNothingAndAddNoPeers) {
       Set(node, Presence::kUp);
       ASSERT_EQ(SettleAndCountCopies(), 0);
     }
-    ExpectFewPeersAndEvenShares(Mean(before), *before.rbegin() + 1);
+    EXPECT_EQ(PeerCounts(kAny), before);
+    // A standby has only two of an owner's shards, so nothing favours the one that returns over its substitute.
+    const std::multiset<size_t> after = PeerCounts();
+    EXPECT_LE(std::reduce(after.begin(), after.end()), std::reduce(with_standbys.begin(), with_standbys.end()));
+    EXPECT_LE(*after.rbegin(), *with_standbys.rbegin() + 1);
   }
 }
 
@@ -95,7 +97,7 @@ TEST_F(Locality, LongAbsencesLeaveFewPeers) {
         Settle();
       }
     }
-    ExpectFewPeersAndEvenShares(12, 16);
+    ExpectFewPeersAndEvenShares(10, 14);
   }
 }
 
@@ -113,7 +115,7 @@ TEST_F(Locality, ReplacingNodesLeavesFewPeersAndCopiesLittleElse) {
       copies += SettleAndCountCopies();
       needed += Held(nodes.back());
     }
-    ExpectFewPeersAndEvenShares(12, 24);
+    ExpectFewPeersAndEvenShares(10, 24);
     EXPECT_LE(copies, needed * 11 / 10);
   }
 }
@@ -125,7 +127,7 @@ TEST_F(Locality, GrowingNodeByNodeLeavesFewPeers) {
       Join(kRoles[count % kRoles.size()]);
       Settle();
     }
-    ExpectFewPeersAndEvenShares(12, 24);
+    ExpectFewPeersAndEvenShares(10, 24);
   }
 }
 

@@ -13,7 +13,7 @@ TEST_F(Planning, LayoutIsEvenAndKeepsPeersFewAtEverySize) {
     EXPECT_LE(Spread(Role::kWrite, Duty::kOwner), 1);
     EXPECT_LE(Spread(Role::kMerge, Duty::kMerger), 1);
     EXPECT_LE(Spread(Role::kBackup, Duty::kBackup), 2);
-    EXPECT_LE(MostPeers(), kStandbys + kSpread);
+    EXPECT_LE(MostPeers(), 6 + kSpread);
     EXPECT_EQ(Settle(), 0);
     size_t ranges = 1;
     for (ShardId shard = 0; shard < 4096; ++shard) {

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <map>
 #include <memory>
 #include <set>
@@ -110,7 +111,8 @@ class Planning : public testing::Test {
     return *counts.rbegin() - *counts.begin();
   }
 
-  std::multiset<size_t> PeerCounts() const {
+  // Of the other write nodes that a write node talks with, the first `standbys` count as two at most.
+  std::multiset<size_t> PeerCounts(size_t standbys = 2) const {
     std::map<NodeId, std::set<NodeId>> peers;
     for (ShardId shard = 0; shard < fleet->shard_count(); ++shard) {
       const Placement& placement = *fleet->placement(shard);
@@ -123,11 +125,15 @@ class Planning : public testing::Test {
       }
     }
     std::multiset<size_t> counts;
-    for (const auto& [node, others] : peers) counts.insert(others.size());
+    const auto writes = [this](NodeId node) { return fleet->Of(node).role == Role::kWrite; };
+    for (const auto& [node, others] : peers) {
+      const size_t in_log = writes(node) ? std::ranges::count_if(others, writes) : 0;
+      counts.insert(others.size() - (std::clamp<size_t>(in_log, 2, standbys) - 2));
+    }
     return counts;
   }
 
-  size_t MostPeers() const { return *PeerCounts().rbegin(); }
+  size_t MostPeers() const { return *PeerCounts(kStandbys).rbegin(); }
 
   static size_t Machines(const std::vector<Process>& processes) {
     std::set<MachineId> machines;

@@ -170,8 +170,8 @@ TEST_F(Scale, AMapThatKeepsChangingIsSentInFewerUpdatesAndStillReachesEveryNode)
     KillMachines(machine, machine + 1);
     rig.world.RunFor(100ms);
   }
-  // Four fast rounds, 4,000 a second, and the nodes that the shards name, with each dead owner's eight standbys.
-  EXPECT_LT(Count("map_update_sent") - before, 17'000);
+  // Four fast rounds, 4,000 a second, and the nodes that new epochs name, among them each dead owner's standbys.
+  EXPECT_LT(Count("map_update_sent") - before, 15'500);
   EXPECT_TRUE(rig.Await([this] { return Informed(); }, 5s));
 }
 

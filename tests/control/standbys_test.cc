@@ -81,6 +81,10 @@ TEST_P(Standbys, TheOtherZonesShareALostOneEvenly) {
   EXPECT_LE(SettleAndCountOwners(), fleet->shard_count() / 50);
   for (const NodeId node : zone) Set(node, Presence::kUp);
   Settle();
+  for (const NodeId node : zone) {
+    if (fleet->Of(node).role != Role::kWrite) continue;
+    EXPECT_GE(fleet->Of(node).shards(Duty::kOwner).size() + 1, fleet->shard_count() * 97 / 100 / writers);
+  }
   EXPECT_LE(WorstGain(), 0.25);
 }
 

@@ -43,7 +43,7 @@ TEST_F(Zones, MembersAndHoldersLieInDistinctZonesWithEvenSharesAndFewPeers) {
     EXPECT_LE(Spread(Role::kWrite, Duty::kOwner), 1);
     EXPECT_LE(Spread(Role::kMerge, Duty::kMerger), 1);
     EXPECT_LE(Spread(Role::kBackup, Duty::kBackup), 2);
-    EXPECT_LE(MostPeers(), kStandbys + kSpread);
+    EXPECT_LE(MostPeers(), 6 + kSpread);
     EXPECT_EQ(Settle(), 0);
   }
 }
@@ -91,8 +91,7 @@ TEST_F(Zones, ALostZoneLeavesCopiesInBothOthersAndGetsItsShareBack) {
   SetPresence(2, Presence::kUp);
   Settle();
   ExpectEveryShardIn(3);
-  for (const Worker* node : fleet->Alive(Role::kWrite))
-    EXPECT_NEAR(node->shards(Duty::kOwner).size(), 256.0 / 9, 25.6 / 9);
+  EXPECT_LE(Spread(Role::kWrite, Duty::kOwner), 1);
 }
 
 TEST_F(Zones, ABackupVotesForAZoneWhoseWriteNodesAreDown) {

@@ -252,12 +252,14 @@ Fleet::StandbyQuota Fleet::QuotaOfStandbys(const Worker& owner) const {
   const auto beside = standby_capacity_in_.find(ZoneKey(owner.process));
   size_t parts = standby_capacity_ - (beside == standby_capacity_in_.end() ? 0 : beside->second);
   if (parts == 0) parts = standby_capacity_ - StandbyCapacity(owner);  // They are all in its zone.
-  parts = std::clamp(parts, kPartsOfANode, kStandbys * kPartsOfANode);
+  parts = std::clamp(parts, kPartsOfANode, standbys_ * kPartsOfANode);
   const size_t owned = owner.shards(Duty::kOwner).size();
   const size_t share = (owned * kPartsOfANode + parts - 1) / parts;
   // A quarter more than the share, but no heir is to gain over a quarter where that can be helped.
   return {share, std::max(share, std::min(share + (share + 3) / 4, owned / 4))};
 }
+
+void Fleet::SetFilling(NodeId node, bool filling) { workers_.at(node).filling = filling; }
 
 double Fleet::AmpleRoom(Role role) const {
   return kAmple * static_cast<double>(Quota(role, FileDutyOf(role)) * shard_bytes_);

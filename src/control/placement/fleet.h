@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <utility>
 #include <vector>
 
 #include "cluster/cluster_map.h"
@@ -56,6 +57,7 @@ inline constexpr size_t kSpread = 8;
 // An owner's shards have about this many standbys among them, so that each takes over an eighth when it fails. Each is
 // a peer, and makes the log's batches smaller. See journal/standbys.md.
 inline constexpr size_t kStandbys = 8;
+inline constexpr size_t kStandbysBeforeUpgrade = 2;  // See features::kEightStandbys.
 
 // kMember is a place in the log other than the owner's, and kMerger includes standing in.
 enum class Duty : uint8_t { kOwner, kMember, kMerger, kBackup };
@@ -71,6 +73,8 @@ struct Worker : Condition {
   Tally log_ties;
   Tally standbys;  // Of the shards that it owns.
   Tally fellows;   // The other backups of the shards that it backs up.
+  // It has fallen below its band as an owner, and has yet to reach its share. A new leader need not know.
+  bool filling = false;
 
   NodeId id() const { return process.node; }
   const std::set<ShardId>& shards(Duty duty) const { return duties[static_cast<size_t>(duty)]; }
@@ -152,6 +156,10 @@ class Fleet {
     size_t limit = 0;  // It is relieved of those beyond this.
   };
   StandbyQuota QuotaOfStandbys(const Worker& owner) const;
+  void SetFilling(NodeId node, bool filling);
+  // How many standbys an owner should have.
+  size_t standbys() const { return standbys_; }
+  void SetStandbys(size_t count) { version_ += std::exchange(standbys_, count) != count ? 1 : 0; }
   // How much of a duty the node should have, from 0 to 1, against the others of its role. Every share follows this.
   double Capacity(const Worker& node, Duty duty) const;
   // Whether its disk has room for one more shard's files.
@@ -206,6 +214,7 @@ class Fleet {
   Listed listed_holders_;
   uint64_t version_ = 1;
   uint64_t shard_bytes_ = 0;
+  size_t standbys_ = kStandbys;
   std::map<uint64_t, size_t> zones_;  // The nodes that are alive in each.
   // Of the write nodes that could become standbys, in all and in each zone. See StandbyCapacity.
   size_t standby_capacity_ = 0;

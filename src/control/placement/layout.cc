@@ -84,7 +84,7 @@ std::vector<Process> StandbysFor(const Domains& domains, size_t home, size_t ran
 }
 
 // Cuts each owner's range into one batch for each of its standbys.
-void SeatStandbys(const Ring& writers, std::vector<Placement>& drafts) {
+void SeatStandbys(const Ring& writers, size_t count, std::vector<Placement>& drafts) {
   const Domains domains = DomainsOf(writers);
   auto draft = drafts.begin();
   for (size_t home = 0; home < domains.size(); ++home) {
@@ -92,7 +92,7 @@ void SeatStandbys(const Ring& writers, std::vector<Placement>& drafts) {
       const auto anothers = [&](const Placement& each) { return each.owner() != domains[home][rank]; };
       const size_t owned = std::find_if(draft, drafts.end(), anothers) - draft;
       for (size_t i = 0; i < owned; ++i, ++draft) {
-        const std::vector<Process> standbys = StandbysFor(domains, home, rank, *draft, std::min(kStandbys, owned));
+        const std::vector<Process> standbys = StandbysFor(domains, home, rank, *draft, std::min(count, owned));
         if (!standbys.empty()) draft->members.push_back(standbys[i * standbys.size() / owned]);
       }
     }
@@ -114,7 +114,7 @@ std::vector<Placement> Drafts(const Fleet& fleet) {
     for (size_t copy = 1; copy <= fleet.backup_copies(); ++copy)
       backups.Seat(draft.backups, shard, turns - copy, turns);
   }
-  if (!drafts.empty()) SeatStandbys(writers, drafts);
+  if (!drafts.empty()) SeatStandbys(writers, fleet.standbys(), drafts);
   return drafts;
 }
 

@@ -23,7 +23,8 @@ constexpr double kOverlap = 3;      // More than a new owner and a new merger.
 constexpr double kBesideBackup = 4;
 constexpr double kAnotherMove = 8;
 // The least gain for which an owner or a standby moves for the sake of peers alone. So the last few shards of a batch
-// follow the rest, but the batches that heirs have taken over stay.
+// follow the rest, but the batches that heirs have taken over stay. An owner that is filling takes any gain, or one
+// that returns would rest at the low end of its band.
 constexpr double kWorthGathering = 0.5;
 
 }  // namespace
@@ -55,8 +56,13 @@ bool Leveller::Takes(const Worker& worker) const {
   return worker.sound() && round_.fleet().Capacity(worker, duty_) > 0 && round_.HasIntake(worker, duty_);
 }
 
+bool Leveller::Fills(const Node& node) const {
+  return duty_ == Duty::kOwner && node.worker->filling && node.load < node.share - kRoundingError;
+}
+
 bool Leveller::Level() {
   for (auto& [id, node] : nodes_) {
+    if (duty_ == Duty::kOwner) round_.SetFilling(id, node.load < node.band.low || Fills(node));
     while (!round_.full() && node.takes && node.load < node.band.low && Feed(node)) {
     }
   }
@@ -210,11 +216,11 @@ void Leveller::Gather() {
 
 void Leveller::Gather(ShardId shard, Node& from) {
   const Partners partners = PartnersOf(round_.PlacementOf(shard), duty_);
-  const double least_gain = HoldsFiles(duty_) ? kRoundingError : kWorthGathering - kRoundingError;
   std::vector<std::pair<double, Node*>> takers;
   for (Node* to : Near(shard)) {
     const Option option{shard, &from, to};
     const double change = TieChange(partners, *from.worker, *to->worker);
+    const double least_gain = HoldsFiles(duty_) || Fills(*to) ? kRoundingError : kWorthGathering - kRoundingError;
     if (-change > least_gain && MayGather(option) && round_.Allows(MoveOf(option))) takers.emplace_back(change, to);
   }
   if (takers.empty()) return;

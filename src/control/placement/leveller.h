@@ -54,6 +54,7 @@ class Leveller {
   double TieChange(const Partners& partners, const Worker& from, const Worker& to) const;
   double Cost(const Option& option) const;
   bool MakeBest(const std::vector<Option>& options);
+  bool Fills(const Node& node) const;
   bool Make(const Option& option);
   void Gather(ShardId shard, Node& from);
   bool MayGather(const Option& option) const;

@@ -44,6 +44,7 @@ class Round {
   bool full() const;
   // From now on it is also full while this many shards are changing or copying their logs, for whatever reason.
   void LimitUnderWay(size_t shards);
+  void SetFilling(NodeId node, bool filling) { fleet_.SetFilling(node, filling); }
   // Only for a search that ended in a move or at the brake, so that those that never can don't shut others out.
   void NoteWeighed(size_t moves) { weighed_ += moves; }
 

@@ -153,8 +153,8 @@ void Publisher::Flush() {
     step_bytes_ += steps_.back().element.size();
     const size_t limit = runtime_.Chaos("control.short_history") ? 0 : kHistoryBytes;
     while (BytesSince(oldest_base()) > limit && steps_.size() > 1) steps_.pop_front();
-    // Other news, such as of readers, would put every owner ahead of the heirs of one that has failed.
-    for (const ShardId shard : shards) EnqueueInvolved(shard, changed_epochs_.erase(shard) > 0 ? kOwner : kNamed);
+    // No write waits for news of readers, which would stand in the way of the heirs of an owner that has failed.
+    for (const ShardId shard : std::exchange(changed_epochs_, {})) EnqueueInvolved(shard);
     SpreadSoon();
   }
   // Writes wait for the owners.
@@ -166,9 +166,9 @@ void Publisher::Flush() {
   rounds_paid_at_ = std::max(rounds_paid_at_, runtime_.Now()) + kSustainedGap * static_cast<int64_t>(served);
 }
 
-void Publisher::EnqueueInvolved(ShardId shard, Rank owners) {
+void Publisher::EnqueueInvolved(ShardId shard) {
   for (const Placement* placement : PlacementsOf(map_.shards[shard])) {
-    Enqueue(placement->owner().node, owners);
+    Enqueue(placement->owner().node, kOwner);
     for (const Process& process : Everyone(*placement)) Enqueue(process.node, kNamed);
   }
 }

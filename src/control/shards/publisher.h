@@ -14,7 +14,7 @@
 namespace tercet::control {
 
 // Keeps the nodes' maps current. The changes of one turn of the loop make one step, which is encoded once. The nodes
-// that a changed shard names get it first, and the others in a paced round. Only a window of bytes is unacknowledged
+// that a new epoch names get it first, and the others in a paced round. Only a window of bytes is unacknowledged
 // at a time, since the lease's renewals and the probes wait behind whatever the leader's link has yet to carry.
 class Publisher {
  public:
@@ -61,7 +61,7 @@ class Publisher {
 
   void Unsubscribe(NodeId node);
   void Flush();
-  void EnqueueInvolved(ShardId shard, Rank owners);
+  void EnqueueInvolved(ShardId shard);
   void Enqueue(NodeId node, Rank rank);
   void SpreadSoon();
   void Spread();
@@ -86,7 +86,7 @@ class Publisher {
   bool changed_settings_ = false;
   std::set<NodeId> changed_nodes_;
   std::set<ShardId> changed_shards_;
-  std::set<ShardId> changed_epochs_;  // Those of them whose owners have to act.
+  std::set<ShardId> changed_epochs_;  // Those of them whose nodes have to act.
   std::vector<uint64_t> changed_in_;  // For each shard, the step of its latest change.
 
   std::deque<Step> steps_;   // The last leads to `number_`.
