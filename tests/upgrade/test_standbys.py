@@ -11,7 +11,7 @@ def test_standbys_are_spread_only_by_tercet_upgrade(tmp_path):
         return cluster.metrics("control-1").get('tercet_events_total{event="control.moved_for_balance"}', 0)
 
     try:
-        cluster.run("local", "up", "--port", cluster.port, "--shards=60", "--write=5", "--control=1", "--gateway=0",
+        cluster.run("local", "up", "--port", cluster.port, "--shards=64", "--write=5", "--control=1", "--gateway=0",
                     program=program_of("0.5.0"))
         cluster.wait_settled()
         controller, *nodes = in_upgrade_order(cluster)
