@@ -1,7 +1,7 @@
 """A controller of 0.5.0 gathers an owner's standbys into two, so they are spread only once none can lead again."""
 
 from support.cluster import TERCET, Cluster, wait_until
-from upgrade.rolling import in_upgrade_order, program_of, restart
+from upgrade.rolling import program_of, restart, upgrade
 
 
 def test_standbys_are_spread_only_by_tercet_upgrade(tmp_path):
@@ -14,14 +14,13 @@ def test_standbys_are_spread_only_by_tercet_upgrade(tmp_path):
         cluster.run("local", "up", "--port", cluster.port, "--shards=64", "--write=5", "--control=1", "--gateway=0",
                     program=program_of("0.5.0"))
         cluster.wait_settled()
-        controller, *nodes = in_upgrade_order(cluster)
-        restart(cluster, controller, TERCET)
+        restart(cluster, "control-1", TERCET)
         assert moves() == 0
-        for name in nodes:
-            restart(cluster, name, TERCET)
+        cluster.stop()  # A rolling restart would spread some by chance.
+        cluster.run("local", "up")
         cluster.wait_settled()
         before = moves()
-        cluster.run("upgrade")
+        upgrade(cluster, 5)
         wait_until(lambda: moves() >= before + 10, what="the standbys to spread")
         cluster.run("status", "--wait")
     finally:
