@@ -122,6 +122,98 @@ TEST_P(ArchiveEras, MixNoSecondAfterTwoStepsThatOverlap) {
   ExpectThatAllGoesOn();
 }
 
+TEST_P(ArchiveEras, MixNoSecondThoughAnOwnerMissesAConfirmationAndKeepsServing) {
+  world.RunFor(40s);
+  const std::string key = source.TagIn(0);
+  Names island;
+  for (const Process& member : source.PlacementOf(key).members) island.push_back(source.NameOf(member));
+  for (const std::string& name : source.Nodes()) {
+    for (const std::string& apart : Contains(island, name) ? Names() : island)
+      source.world().Partition(source.host(name), source.host(apart));
+  }
+  for (const std::string& apart : island) source.world().Partition(source.host("control-1"), source.host(apart));
+  world.RunFor(8s);
+  SetAndConfirmClocks(source, -30s);
+  for (const char* value : {"first", "second", "third"}) {
+    WriteAndNote(value);
+    ASSERT_THAT(written, testing::Contains(key));
+    world.RunFor(15s);
+    ASSERT_NO_FATAL_FAILURE(ExpectOnlyStatesThatTheSourceHad());
+  }
+  source.world().HealAll();
+  source.host(island.front()).Kill();
+  world.RunFor(10s);
+  SwitchOn({island.front()});
+  ASSERT_NO_FATAL_FAILURE(ExpectOnlyStatesThatTheSourceHad());
+  ExpectThatAllGoesOn();
+}
+
+TEST_P(ArchiveEras, GoOnThoughAShardFailsOverToANodeThatMissedAConfirmation) {
+  Duration error = 0s;
+  for (const Duration delay : {0ms, 100ms, 400ms, 800ms}) {
+    const Placement placement = source.PlacementOf(source.TagIn(0));
+    const std::string owner = source.NameOf(placement.owner());
+    const std::string heir = source.NameOf(placement.members.at(1));
+    source.world().Isolate(source.host(heir));
+    SetAndConfirmClocks(source, error -= 20s);
+    WriteAndNote(std::to_string(delay / 1ms));
+    world.RunFor(5s);
+    source.world().Isolate(source.host(heir), false);
+    world.RunFor(delay);
+    for (const std::string& name : source.Nodes(Role::kWrite)) {
+      if (name != heir) source.host(name).Kill();
+    }
+    world.RunFor(5s);
+    for (const std::string& name : source.Nodes(Role::kWrite)) ASSERT_TRUE(name == heir || source.Start(name));
+    ASSERT_TRUE(Succeeded(source.AwaitHealthy(2min)));
+    world.RunFor(10s);
+    ASSERT_NO_FATAL_FAILURE(ExpectOnlyStatesThatTheSourceHad());
+  }
+  ExpectThatAllGoesOn();
+}
+
+// All but one machine lose power, and start with clocks that are ahead. That one is out of reach, and keeps the time.
+class ArchiveErasWithNoConfirmation : public ArchiveEras {
+ protected:
+  void StartAhead(const Names& late) {
+    source.world().Isolate(source.host("merge-1"));
+    for (const std::string& name : source.Nodes()) {
+      if (name == "merge-1") continue;
+      source.host(name).CutPower();
+      if (Contains(late, name)) continue;
+      source.host(name).SetWallClockError(60s);
+      ASSERT_TRUE(Succeeded(source.Start(name)));
+    }
+    world.RunFor(80s);
+  }
+  void LetTheTimeFall() {
+    for (const std::string& name : source.Nodes()) source.host(name).SetWallClockError(0s);
+    source.world().Isolate(source.host("merge-1"), false);
+    world.RunFor(10s);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Shards, ArchiveErasWithNoConfirmation, testing::Values(1, 8),
+                         testing::PrintToStringParamName());
+
+TEST_P(ArchiveErasWithNoConfirmation, GoOnThoughSomeShardsMissedTheWrongTime) {
+  ASSERT_NO_FATAL_FAILURE(StartAhead(some));
+  LetTheTimeFall();
+  SwitchOn(some);
+  ExpectThatAllGoesOn();
+}
+
+TEST_P(ArchiveErasWithNoConfirmation, MixNoSecondThoughSomeShardsMissTheFall) {
+  ASSERT_NO_FATAL_FAILURE(StartAhead({}));
+  world.RunFor(10s);
+  SwitchOff(some);
+  LetTheTimeFall();
+  WriteAndNote("fallen");
+  for (int i = 0; i < 4; ++i, world.RunFor(20s)) ASSERT_NO_FATAL_FAILURE(ExpectOnlyStatesThatTheSourceHad());
+  SwitchOn(some);
+  ASSERT_NO_FATAL_FAILURE(ExpectOnlyStatesThatTheSourceHad());
+  ExpectThatAllGoesOn();
+}
+
 using ArchiveErasOfEqualSites = ArchiveEras;
 INSTANTIATE_TEST_SUITE_P(Shards, ArchiveErasOfEqualSites, testing::Values(8));
 
@@ -214,6 +306,18 @@ TEST_P(ArchiveBeforeEras, IsFollowedThroughAStepBackAndThenThroughTheUpgradeWith
 
   SetAndConfirmClocks(source, -1h);
   world.RunFor(20s);
+  ExpectThatAllGoesOn();
+}
+
+TEST_P(ArchiveBeforeEras, TmpLeap) {
+  SwitchOff(some);
+  for (const Duration error : {1h, 0h}) {
+    SetAndConfirmClocks(source, error);
+    world.RunFor(6s);
+  }
+  SwitchOn(some);
+  ASSERT_NO_FATAL_FAILURE(Upgrade(target));
+  ASSERT_NO_FATAL_FAILURE(Upgrade(source));
   ExpectThatAllGoesOn();
 }
 
