@@ -69,7 +69,7 @@ class Catalog {
   Result<> FindOpenEnds(const Place& place);
   void NoteMissingBases(const Place& place, ShardId shard);
   void FindOfferedSeconds();
-  // Within an era the time still falls if nobody had to confirm that, or if the cluster lacked features::kEras. These
+  // Within an era the time still falls by a few seconds, or by any amount if the cluster lacked features::kEras. These
   // three infer such a fall from the seconds alone.
   void DropRevokedSeconds(ShardId shard, ClockEra era, std::vector<TimeSpan>& revoked);
   void DropFromAllShards(ClockEra era, const TimeSpan& revoked);

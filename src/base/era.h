@@ -1,7 +1,7 @@
 #pragma once
 
 // Once the clocks have been set back, one time of day names two instants. The era tells them apart: it counts the steps
-// back that an operator has confirmed since features::kEras. So all that an earlier release wrote is of era zero.
+// back of the cluster's time since features::kEras. So all that an earlier release wrote is of era zero.
 
 #include <compare>
 
@@ -11,7 +11,7 @@ namespace tercet {
 
 using ClockEra = uint32_t;
 
-// Names one second of the archive. It rises along each shard's log, but for a time that falls with no confirmation, and
+// Names one second of the archive. It rises along each shard's log, but for a fall too small to begin an era, and
 // for nodes that have lost or missed their era. So readers of the archive go by the order of the log.
 struct RestorePoint {
   ClockEra era = 0;

@@ -125,6 +125,7 @@ void ClusterClock::ListMachines() {
 }
 
 void ClusterClock::OnAnswer(const Question& question, const Result<ClockReading>& reading) {
+  const ClockEra era_before = era();
   if (question.votes && other_machines().contains(question.to.machine)) votes_[question.to.machine].tried = true;
   if (reading && runtime_.Now() - question.asked <= kLongestRoundTrip) {
     if (IsInRange(*reading)) Hear(question, *reading);
@@ -134,6 +135,14 @@ void ClusterClock::OnAnswer(const Question& question, const Result<ClockReading>
   if (!agreed() && !voided_) Begin();
   if (agreed()) Settle();
   YieldToMost();
+  // The time has fallen with no confirmation, as when it yields to a machine that kept running. That begins an era too,
+  // unless this answer has brought one. The last known time is never ahead by what a stray boot clock adds, so one
+  // faulty node does not cost every shard a new base.
+  if (settled() && features::kEras.In(control_.version()) &&
+      ToNow(times_->steady + ClockMemory::kSaveEvery) <= memory_.last_known()) {
+    memory_.NoteTime(ToNow(times_->steady));
+    memory_.RaiseEra(era_before + 1);
+  }
   // The others have closed their links during the silence, and writes can't wait for the next poll.
   if (!reading && awaits_witnesses()) poller_.Ask(question.to.machine);
 }

@@ -81,7 +81,7 @@ inline constexpr Feature kNumberedDrains{4};
 // A source may take writes only under a lease from its archive's place, and logs its length for the standby.
 inline constexpr Feature kSourceLease{5};
 
-// Each archived second has an era, which counts the confirmed steps back of the clocks.
+// Each archived second has an era, which counts the steps back of the cluster's time.
 inline constexpr Feature kEras{5};
 
 // An owner has about eight standbys. An older controller would gather them into two again whenever it led.

@@ -65,6 +65,7 @@ class ArchiveEras : public LaggingSource {
     EXPECT_EQ(archive.Verify(), "");
     ExpectATakeOverWithAllThatWasWritten();
   }
+  ClockEra LatestEra() { return archive.Find({.by_time = true}).value().era(); }
   nlohmann::json Status() { return source.Status().value().at("archive"); }
 
   const Names some{"write-1", "write-2", "backup-1"};
@@ -151,9 +152,7 @@ TEST_P(ArchiveEras, MixNoSecondThoughAnOwnerMissesAConfirmationAndKeepsServing) 
 TEST_P(ArchiveEras, GoOnThoughAShardFailsOverToANodeThatMissedAConfirmation) {
   Duration error = 0s;
   for (const Duration delay : {0ms, 100ms, 400ms, 800ms}) {
-    const Placement placement = source.PlacementOf(source.TagIn(0));
-    const std::string owner = source.NameOf(placement.owner());
-    const std::string heir = source.NameOf(placement.members.at(1));
+    const std::string heir = source.NameOf(source.PlacementOf(source.TagIn(0)).members.at(1));
     source.world().Isolate(source.host(heir));
     SetAndConfirmClocks(source, error -= 20s);
     WriteAndNote(std::to_string(delay / 1ms));
@@ -186,9 +185,10 @@ class ArchiveErasWithNoConfirmation : public ArchiveEras {
     }
     world.RunFor(80s);
   }
-  void LetTheTimeFall() {
+  void LetTheTimeFall(const Names& restarted = {}) {
     for (const std::string& name : source.Nodes()) source.host(name).SetWallClockError(0s);
     source.world().Isolate(source.host("merge-1"), false);
+    for (const std::string& name : restarted) ASSERT_TRUE(Succeeded(source.Start(name)));
     world.RunFor(10s);
   }
 };
@@ -200,10 +200,20 @@ TEST_P(ArchiveErasWithNoConfirmation, GoOnThoughSomeShardsMissedTheWrongTime) {
   LetTheTimeFall();
   SwitchOn(some);
   ExpectThatAllGoesOn();
+  EXPECT_EQ(LatestEra(), 1);
 }
 
-TEST_P(ArchiveErasWithNoConfirmation, MixNoSecondThoughSomeShardsMissTheFall) {
+TEST_P(ArchiveErasWithNoConfirmation, GoOnThoughTheTimeFallsOverARestart) {
+  ASSERT_NO_FATAL_FAILURE(StartAhead(some));
+  LetTheTimeFall({"write-3", "write-4", "merge-2", "backup-2", "backup-3"});
+  SwitchOn(some);
+  ExpectThatAllGoesOn();
+}
+
+TEST_P(ArchiveErasWithNoConfirmation, MixNoSecondThoughTheTimeFallsPastTheStartOfTheArchive) {
+  ASSERT_TRUE(Succeeded(archive.Stop()));
   ASSERT_NO_FATAL_FAILURE(StartAhead({}));
+  ASSERT_TRUE(Succeeded(archive.Start()));
   world.RunFor(10s);
   SwitchOff(some);
   LetTheTimeFall();
@@ -245,6 +255,24 @@ TEST_P(ArchiveErasOfEqualSites, DoNotBeginWithASmallStepOrOneAhead) {
   EXPECT_EQ(archive.Times().size(), 1);
   ExpectThatAllGoesOn();
   EXPECT_THAT(follower->output(), Not(HasSubstr("load again")));
+}
+
+TEST_P(ArchiveErasOfEqualSites, DoNotBeginWhenOneMachineLeapsAheadAndReturnsToTheTimeOfMost) {
+  for (const auto& [name, cut_off] : {std::pair{"write-1", false}, {"write-2", true}, {"backup-1", true}}) {
+    sim::Host& host = source.host(name);
+    source.world().Isolate(host, cut_off);
+    host.Pause(true);
+    host.LoseTime(-1h);
+    host.SetWallClockError(1h);
+    host.Pause(false);
+    world.RunFor(30s);
+    source.world().Isolate(host, false);
+    world.RunFor(10s);
+    SwitchOn({name});
+    host.SetWallClockError(0s);
+  }
+  ExpectThatAllGoesOn();
+  EXPECT_EQ(LatestEra(), 0);
 }
 
 TEST_P(ArchiveErasOfEqualSites, OutlastAPowerCutAndAreFollowedEvenIfEveryNodeLosesItsOwn) {
@@ -306,18 +334,6 @@ TEST_P(ArchiveBeforeEras, IsFollowedThroughAStepBackAndThenThroughTheUpgradeWith
 
   SetAndConfirmClocks(source, -1h);
   world.RunFor(20s);
-  ExpectThatAllGoesOn();
-}
-
-TEST_P(ArchiveBeforeEras, TmpLeap) {
-  SwitchOff(some);
-  for (const Duration error : {1h, 0h}) {
-    SetAndConfirmClocks(source, error);
-    world.RunFor(6s);
-  }
-  SwitchOn(some);
-  ASSERT_NO_FATAL_FAILURE(Upgrade(target));
-  ASSERT_NO_FATAL_FAILURE(Upgrade(source));
   ExpectThatAllGoesOn();
 }
 

@@ -46,7 +46,7 @@ class SecondMarker {
   }
 
  private:
-  // So no confirmed step sets whole seconds back without beginning an era.
+  // So no confirmed step of a running time sets whole seconds back without beginning an era.
   static_assert(ClusterClock::kLeastEraStep / 1ms + kSecondMs <= kLeastSetBackMs);
 
   // A batch waits that long only in a silence, after which no second begins until there are witnesses.

@@ -1,0 +1,42 @@
+// Open bugs of the archive. test_archive.py runs each.
+
+#include "cluster/features.h"
+#include "known/promised.h"
+#include "whole/harness/lagging_source_fixture.h"
+
+namespace tercet::whole::archive_test {
+namespace {
+
+class KnownArchiveBeforeEras : public LaggingSource {
+ protected:
+  KnownArchiveBeforeEras() : LaggingSource(kShards, features::kEras.since - 1) {}
+};
+
+TEST_F(KnownArchiveBeforeEras, TheClocksAreSetBackPastTheStartOfAnArchiveWithSomeShardsDown) {
+  ASSERT_NO_FATAL_FAILURE(SetClocksBackWhileSomeShardsAreDown(Triggered() ? 50s : 0s));
+  world.RunFor(60s);
+  for (const TimeSpan& span : archive.Times()) {
+    const auto rows = archive.Export(span.last).value();
+    for (const auto& [key, row] : rows) Promised(row.value.view() == "old", "a second mixes two times");
+  }
+}
+
+TEST_F(KnownArchiveBeforeEras, SomeShardsAreDownWhileTheClocksLeapAheadAndBack) {
+  const auto down = {"write-1", "write-2", "backup-1"};
+  for (const char* name : down) source.host(name).CutPower();
+  world.RunFor(8s);
+  for (const Duration error : {Triggered() ? 1h : 0h, 0h}) {
+    SetAndConfirmClocks(source, error);
+    world.RunFor(6s);
+  }
+  for (const char* name : down) ASSERT_TRUE(Succeeded(source.Start(name)));
+  world.RunFor(20s);
+  ASSERT_EQ(Write("new").size(), kShards);
+  world.RunFor(20s);
+  const auto rows = archive.Export(std::nullopt).value();
+  ASSERT_EQ(rows.size(), kShards);
+  for (const auto& [key, row] : rows) Promised(row.value.view() == "new", "the archive's seconds end at the leap");
+}
+
+}  // namespace
+}  // namespace tercet::whole::archive_test

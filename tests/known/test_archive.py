@@ -1,0 +1,14 @@
+"""Runs the cases of archive_test.cc."""
+
+from known.marks import known
+from known.test_simulated import simulate_with_control
+
+
+@known("ZA4", seconds=3, strict=True)
+def test_no_second_mixes_two_times_though_the_clocks_were_set_back_before_the_upgrade():
+    simulate_with_control("TheClocksAreSetBackPastTheStartOfAnArchiveWithSomeShardsDown")
+
+
+@known("ZA4", seconds=3, strict=True)
+def test_an_archive_offers_new_seconds_though_some_shards_missed_a_leap_before_the_upgrade():
+    simulate_with_control("SomeShardsAreDownWhileTheClocksLeapAheadAndBack")
