@@ -8,7 +8,7 @@ A better guess for the first had caused [ZA1](bugs/ZA1-a-new-chain-passed-for-ol
 
 ## The decision
 
-Each second carries an era, which counts the confirmed steps back. A chain has one era, and a state takes all its shards from one.
+Each second carries an era, which counts the steps back of the cluster's time. A chain has one era, and a state takes all its shards from one.
 
 | Question | Chosen | Other options |
 |---|---|---|
@@ -19,7 +19,7 @@ Each second carries an era, which counts the confirmed steps back. A chain has o
 | Where a standby keeps it | In `Origin` | Trying each era until the sum of the chains' ids fits needs no new field. But a restore that is resumed after a later era has taken its second would then fill the remaining shards from the wrong one |
 | The lag in status | While the latest second is of an earlier era, the time since the step plus the lag at the step | The difference of the two times is zero for as long as the step was. A new leader knows only how long it has led, so it understates the lag |
 
-The inference stays within an era, for old places and for a time that falls with no confirmation. A purely logical counter in place of seconds would need it too, to translate a time.
+The inference stays within an era, for old places and for falls of a few seconds. A purely logical counter in place of seconds would need it too, to translate a time.
 
 It costs 4 bytes in one record a second for each shard, and only after a step back. A shard that was down during the step now needs a new base, and its standby a reload, even if its own seconds never fell.
 

@@ -19,7 +19,7 @@ class ArchiveChoice : public Archive {
   void ExpectLatestRefused(const std::string& why) {
     const UnixMs last = archive.Times().back().last;
     for (const archive::Wish& wish : {archive::Wish(), latest})
-      EXPECT_THAT(ErrorOf(archive.Find(wish)), AllOf(HasSubstr(why), HasSubstr("--at " + FormatTime(last))));
+      EXPECT_THAT(ErrorOf(archive.Find(wish)), AllOf(HasSubstr(why), HasSubstr("--at " + FormatTime(last)), HasSubstr("--follow")));
     EXPECT_TRUE(Succeeded(archive.Export(last)));
   }
 

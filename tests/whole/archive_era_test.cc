@@ -217,10 +217,11 @@ TEST_P(ArchiveErasWithNoConfirmation, MixNoSecondThoughTheTimeFallsPastTheStartO
   world.RunFor(10s);
   SwitchOff(some);
   LetTheTimeFall();
-  WriteAndNote("fallen");
-  for (int i = 0; i < 4; ++i, world.RunFor(20s)) ASSERT_NO_FATAL_FAILURE(ExpectOnlyStatesThatTheSourceHad());
+  ASSERT_THAT(Write("fallen"), Not(testing::IsEmpty()));
+  world.RunFor(80s);
+  ASSERT_THAT(archive.Times(), testing::SizeIs(2));
+  EXPECT_THAT(ValuesAt(archive.Times().back().last), Each("old"));
   SwitchOn(some);
-  ASSERT_NO_FATAL_FAILURE(ExpectOnlyStatesThatTheSourceHad());
   ExpectThatAllGoesOn();
 }
 

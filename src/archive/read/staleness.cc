@@ -47,7 +47,8 @@ Result<> CheckEndsWith(const Catalog& catalog, RestorePoint latest) {
                                           : "up to " + FormatTime(catalog.LastOf(base));
     return Fail(Code::kInvalid,
                 fmt::format("the last second that the archive has of every shard is {0}, but it has later records of "
-                            "shard {1}, {2}. Give --at {0} to do without those, or if its cluster runs, try again once "
+                            "shard {1}, {2}. Give --at {0} to do without those. To keep them, use `tercet restore "
+                            "--follow` and then `tercet promote --take-over`. If its cluster runs, try again once "
                             "`tercet status` shows no lag",
                             FormatTime(latest.second), shard, extent));
   }
