@@ -19,7 +19,8 @@ class ArchiveChoice : public Archive {
   void ExpectLatestRefused(const std::string& why) {
     const UnixMs last = archive.Times().back().last;
     for (const archive::Wish& wish : {archive::Wish(), latest})
-      EXPECT_THAT(ErrorOf(archive.Find(wish)), AllOf(HasSubstr(why), HasSubstr("--at " + FormatTime(last)), HasSubstr("--follow")));
+      EXPECT_THAT(ErrorOf(archive.Find(wish)),
+                  AllOf(HasSubstr(why), HasSubstr("--at " + FormatTime(last)), HasSubstr("--follow")));
     EXPECT_TRUE(Succeeded(archive.Export(last)));
   }
 
