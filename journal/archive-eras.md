@@ -51,3 +51,26 @@ Each part was switched off by itself, in one build.
 | The seconds that a start notes ([JO5](bugs/JO5-a-renewed-key-expired-in-the-archive.md)) | `LateRenewalAmongSeven.*` |
 
 On real processes, a source and a smaller standby of 0.5.0 went through a confirmed step back, and were then rolled and upgraded. The archive kept its one run of seconds, and the standby was not loaded again. It followed a later step, and the program of 0.5.0 could still export that archive.
+
+## The try by a model that did not write it
+
+On real processes, each shard's key held the true time of its write, and the offered seconds were exported and compared with the acknowledgements.
+
+| Tried | Result |
+|---|---|
+| Steps of 20 s to an hour with shards down, `--keep-for` of 6 to 10 s, and snapshots on both sides of the steps | No mixed second, and no snapshot changed |
+| Steps within 10 ms of 4 s, a paused owner, restarts with clocks behind | The same |
+| Two followers, one that was away until its era had expired, a step during a reload, a planned switch just after a step | The standby had every write |
+| Places that 0.5.0 wrote through steps and leaps, read by both programs | The same seconds and rows. In both, one second was mixed ([ZA4](bugs/ZA4-steps-that-begin-no-era.md)) |
+| `--at latest` during failovers, a restart, and after a site was lost over 8 s | Never refused |
+| A site whose shards ended 20 s apart | Refused, rightly, but the error only told how to drop the later writes. A follower and a take-over keep them, and it now says so |
+| A time that falls with no confirmation | **Broke.** The archive offered no new second and the standby stood still, while status showed a lag of under a second. See ZA4 |
+| In the simulator, an owner that misses a confirmation and serves on, and logs that go back an era and forth again | Held. The first test of the latter never made a log go back, as a probe showed, since the controller had replaced the heir |
+
+For the fall with no confirmation there were three options.
+
+| Option | Verdict |
+|---|---|
+| Begin an era where a provisional time yields | It misses nodes that are restarted once their clocks are mended, and then learn the right time afresh |
+| Begin one whenever a node's steady time falls | One stray boot clock would cost every shard a base, and every standby a reload |
+| Compare with the saved time | Chosen. It outlives a restart, and leaves out all that most machines have not witnessed. It is up to 5 s old, so a small fall escapes it |

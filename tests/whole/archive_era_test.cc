@@ -149,21 +149,19 @@ TEST_P(ArchiveEras, MixNoSecondThoughAnOwnerMissesAConfirmationAndKeepsServing) 
   ExpectThatAllGoesOn();
 }
 
+// The heir hears of the step within a poll. Only for that long can its shards' logs go back to the old era.
 TEST_P(ArchiveEras, GoOnThoughAShardFailsOverToANodeThatMissedAConfirmation) {
+  for (const char* name : {"write-3", "write-4"}) ASSERT_TRUE(Succeeded(source.Remove(name)));
   Duration error = 0s;
-  for (const Duration delay : {0ms, 100ms, 400ms, 800ms}) {
-    const std::string heir = source.NameOf(source.PlacementOf(source.TagIn(0)).members.at(1));
-    source.world().Isolate(source.host(heir));
+  for (const Duration delay : {0ms, 150ms, 300ms, 450ms, 600ms, 750ms}) {
+    source.world().Isolate(source.host("write-2"));
     SetAndConfirmClocks(source, error -= 20s);
     WriteAndNote(std::to_string(delay / 1ms));
+    world.RunFor(2s + delay);
+    source.world().Isolate(source.host("write-2"), false);
+    source.host("write-1").Kill();
     world.RunFor(5s);
-    source.world().Isolate(source.host(heir), false);
-    world.RunFor(delay);
-    for (const std::string& name : source.Nodes(Role::kWrite)) {
-      if (name != heir) source.host(name).Kill();
-    }
-    world.RunFor(5s);
-    for (const std::string& name : source.Nodes(Role::kWrite)) ASSERT_TRUE(name == heir || source.Start(name));
+    ASSERT_TRUE(Succeeded(source.Start("write-1")));
     ASSERT_TRUE(Succeeded(source.AwaitHealthy(2min)));
     world.RunFor(10s);
     ASSERT_NO_FATAL_FAILURE(ExpectOnlyStatesThatTheSourceHad());
@@ -288,6 +286,29 @@ TEST_P(ArchiveErasOfEqualSites, OutlastAPowerCutAndAreFollowedEvenIfEveryNodeLos
     }
     SwitchOn(source.Nodes());
   }
+  ExpectThatAllGoesOn();
+}
+
+TEST_P(ArchiveErasOfEqualSites, AreFollowedThoughTheLogsGoBackToAnEarlierOneAndForthAgain) {
+  SetAndConfirmClocks(source, -30s);
+  WriteAndNote("first");
+  world.RunFor(20s);
+  Names forgetful = source.Nodes();
+  std::erase(forgetful, "merge-1");
+  source.world().Isolate(source.host("merge-1"));
+  for (const std::string& name : forgetful) {
+    source.host(name).CutPower();
+    ASSERT_TRUE(SavedNumber(source.host(name).Boot(), "time-era").SaveNow(0));
+  }
+  SwitchOn(forgetful);
+  WriteAndNote("second");
+  world.RunFor(20s);
+  ASSERT_EQ(LatestEra(), 0);
+  ASSERT_NO_FATAL_FAILURE(ExpectOnlyStatesThatTheSourceHad());
+  source.world().Isolate(source.host("merge-1"), false);
+  world.RunFor(10s);
+  ASSERT_EQ(LatestEra(), 1);
+  ASSERT_NO_FATAL_FAILURE(ExpectOnlyStatesThatTheSourceHad());
   ExpectThatAllGoesOn();
 }
 
