@@ -76,3 +76,7 @@ The first fix passed in the simulator, and changed nothing for writes on real pr
 for that a round trip later. With fast links the witnesses had answered by then, so the wait was over and the old mark counted. The second test of `Stall` has such links.
 
 The start of ntpd is now told by its two numbers, which the test's `adjtimex` imitates. No real daemon was run.
+
+**That fix could lose a key,** as a third model found by reading. A write that arrives in a stall has no time of its own. The queue saw the time, and the command then read the clock again.
+A second stall between the two left it with zero, so `EXPIRE k 3600` answered 1 and deleted the key. The window is a few instructions, so the test holds the node there with a debugger. It lost the key in both runs before the fix.
+The queue now looks again after the decision, and refuses. Passing its time to the command would spare that rare refusal, but changes the interface of every backend.

@@ -1,10 +1,14 @@
 """Jumps of the wall clock. shifted_clock.c shows each process a clock of its own, and leaves the machine's alone."""
 
+import shutil
+import subprocess
 import time
 from pathlib import Path
 
+import pytest
+
 from faults.rig import Rig, shifted_clocks
-from known.wire import Link
+from known.wire import Link, ask
 from support.cluster import Cluster, tercet, wait_until
 
 
@@ -118,3 +122,17 @@ def test_a_stall_of_a_second_refuses_no_command_that_needs_the_time(tmp_path):
         time.sleep(1.05)
         cluster.resume("write-1")
         assert "the time is not known" not in str([link.reply() for _ in range(3)])
+
+
+@pytest.mark.skipif(not shutil.which("gdb"), reason="only a debugger can put a stall at one line")
+def test_a_second_stall_while_an_expiry_is_worked_out_deletes_no_key(tmp_path):
+    with Cluster(tmp_path / "cluster", write=1, shards=1) as cluster, Link((cluster.host, cluster.port), 60) as link:
+        assert link.call("SET", "lasting", "v") == "OK"
+        steps = ["break tercet::resp::KeyJob::Run", f"shell touch {tmp_path}/stalled; sleep 1.05", "continue",
+                 "shell sleep 1.1", "detach"]
+        with subprocess.Popen(["timeout", "120", "gdb", "--batch", f"--pid={cluster.node('write-1')['pid']}",
+                               *(f"--eval-command={step}" for step in steps)]):
+            wait_until((tmp_path / "stalled").exists, what="the first stall")
+            link.call("EXPIRE", "lasting", 3600)
+        # A refusal closes the first connection.
+        wait_until(lambda: ask((cluster.host, cluster.port), "GET", "lasting") == "v", 20, "the key")
