@@ -50,3 +50,22 @@ The inode has a price: `tercet local down` kills the nodes right after the gatew
 
 Both new tests of `test_containers.py` ran the repeat before their fixes. Six of the seven tests of `gateway_crash_search_test.cc` failed under planted faults: writes that don't wait for the search, no wait for other nodes,
 an older word that counts, old nodes that are believed, and a roll call that all pass. `GatewayReach` got none.
+
+## A third try: should every start ask?
+
+Another model that wrote none of it restored a folder's files from a backup after a crash. The folder kept its inode, and **the repeat ran**.
+Each start now puts the id in a new file, together with that file's inode and time of birth, as a WAL folder does. A file that is restored or written over no longer matches.
+Both cases of `test_files_that_are_restored...` ran the repeat before. A file system with no times of birth may renumber its files, so there every used folder is believed.
+
+What is left of SC1 is a snapshot of the volume, and a proxy that leads to another port. To see what asking at every start would cost, the id and pid were deleted before a start. One run each:
+
+| First write after a clean stop | Folder believed | Nodes asked |
+|---|---|---|
+| A healthy cluster | 0.01 s | 0.04 s |
+| The nodes were stopped before the gateway, as a reboot may do | Runs | Waits 3 s, and is refused for 10 s |
+| Another gateway with a socket had crashed on the machine | Runs | Waits 3 s, and is refused for 10 s |
+
+So it was not built. It would bring SC2 to every gateway with a volume, and do nothing for the proxy, whose two ports don't overlap. Letting all ports of a kernel overlap would make each pod pay for its neighbours.
+A count of starts, kept in the folder and told to the nodes, would catch a snapshot and blame nobody else. It needs a new field in the hail and in the nodes' file, and was not tried.
+
+With 8,000 idle connections at `--memory` 64 MiB, pipelines, `WATCH`, `SCAN` and values of 1 MiB went through a reload and a failover with no error and no lost update.

@@ -72,3 +72,5 @@ One build with a switch for each part of the fixes showed which tests guard what
 - Without counting a later process's removal, `Purge.DoesNotNameANodeThatRestarted...` passed. Its absent node stopped in order, and so still saw the restart. It is killed now.
 
 The other tests of the probes, forgotten nodes, closed metrics and the upgrade's refusal each failed without their part.
+
+A third model polled status every 30 ms while four nodes joined and all three holders were removed under writes. With the stricter count of holders, `serving` dipped for under 0.1 s at a time, as with 0.5.0, and `healthy` changed as often.

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <sys/stat.h>
 
 #include <cstdio>
 #include <filesystem>
@@ -10,6 +9,7 @@
 #include <optional>
 #include <random>
 
+#include "posix/birth.h"
 #include "posix/data_folder.h"
 #include "posix/fd.h"
 #include "posix/threads.h"
@@ -68,14 +68,6 @@ bool Holds(const fs::path& outer, const fs::path& inner) {
 bool SameFolder(const fs::path& one, const fs::path& other) {
   std::error_code error;
   return fs::equivalent(one, other, error);
-}
-
-// A line that a file keeps when it is renamed or mounted elsewhere, and that a copy of the file does not get.
-std::string BirthOf(const fs::path& path) {
-  struct statx status {};
-  statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &status);
-  if ((status.stx_mask & STATX_BTIME) == 0) return "unknown\n";  // Such file systems may also renumber their files.
-  return fmt::format("{} {}.{}\n", status.stx_ino, status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
 }
 
 Result<> DropCopies(Disk& wal, const fs::path& path) {

@@ -11,6 +11,7 @@
 #include "base/hash.h"
 #include "base/raw.h"
 #include "base/text.h"
+#include "posix/birth.h"
 #include "posix/event_loop.h"
 #include "posix/host.h"
 #include "posix/proc.h"
@@ -75,19 +76,20 @@ Result<Home> Home::Open(const std::string& path, uint64_t random) {
   return home;
 }
 
-// Every release writes the pid before it serves, but 0.5.0 writes no id. The id is kept with the folder's inode, since
-// a copy, as from an image, knows nothing of the processes that have run since it was made.
+// Every release writes the pid before it serves, but 0.5.0 writes no id. Each start puts the id in a new file, with that
+// file's birth. They don't match in a copy, which knows nothing of the processes that have run since it was made.
 Result<> Home::Identify(uint64_t random) {
-  struct stat folder {};
-  if (fstat(folder_.get(), &folder) != 0) return posix::SystemFailure("can't read", path_);
-  const std::string inode = fmt::format("{} ", folder.st_ino);
-  const std::string saved = ReadWholeFile(path_ + kIdFile).value_or("");
-  const auto known = saved.starts_with(inode) ? ParseDecimal<uint64_t>(saved.substr(inode.size())) : std::nullopt;
+  const std::string file = path_ + kIdFile;
+  const std::string saved = ReadWholeFile(file).value_or("");
+  const std::string born = posix::BirthOf(file);
+  const auto known = saved.starts_with(born) ? ParseDecimal<uint64_t>(saved.substr(born.size())) : std::nullopt;
   if (!ServingPid(path_) || (!saved.empty() && !known)) {
     if (auto marked = ReplaceFile(path_ + kUnprovenFile, ""); !marked) return marked;
   }
   id_ = known.value_or(random);
-  return known ? Result<>() : ReplaceFile(path_ + kIdFile, inode + std::to_string(id_));
+  const std::string draft = file + ".new";  // ReplaceFile fills this one.
+  if (auto made = ReplaceFile(draft, ""); !made) return made;
+  return ReplaceFile(file, posix::BirthOf(draft) + std::to_string(id_));
 }
 
 bool Home::unproven() const { return access((path_ + kUnprovenFile).c_str(), F_OK) == 0; }

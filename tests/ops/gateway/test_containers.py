@@ -122,6 +122,33 @@ def test_a_copy_of_a_used_folder_hides_no_crash(pod):
     assert Client(pod.address).ask("INCR visits").startswith("-UNCERTAIN")
 
 
+@pytest.mark.parametrize("emptied", ["*", "running-*"])
+def test_files_that_are_restored_into_its_folder_hide_no_crash(pod, emptied):
+    """They are made anew, or are written over those that are there."""
+    home, backup = pod.volume / "home", pod.volume / "backup"
+    assert end(pod.start(pod.port, f"--data={home}"), signal.SIGTERM) == 0
+    subprocess.run(["cp", "-a", home, backup], check=True)
+    second = pod.start(pod.port, f"--data={home}")
+    assert Client(pod.address).ask("INCR visits") == ":1"
+    end(second, signal.SIGKILL)
+    for file in home.glob(emptied):
+        file.unlink()
+    subprocess.run(["cp", "-a", f"{backup}/.", home], check=True)
+    pod.start(pod.port, f"--data={home}")
+    assert Client(pod.address).ask("INCR visits").startswith("-UNCERTAIN")
+
+
+def test_a_folder_of_its_own_spares_it_the_crashes_of_others_though_it_is_renamed(pod):
+    first = pod.start(f"--socket={pod.socket}", f"--data={pod.volume}/home")
+    other = pod.start(f"--socket={pod.socket}-of-another")
+    assert Client(pod.socket).ask("INCR visits") == ":1" and Client(pod.socket + "-of-another").ask("INCR n") == ":1"
+    assert end(first, signal.SIGTERM) == 0
+    end(other, signal.SIGKILL)
+    (pod.volume / "home").rename(pod.volume / "moved")
+    pod.start(f"--socket={pod.socket}", f"--data={pod.volume}/moved")
+    assert Client(pod.socket).ask("INCR visits") == ":2"
+
+
 def test_nodes_that_restart_too_still_know_of_the_crash(pod):
     first = pod.start(pod.port)
     assert Client(pod.address).ask("INCR visits") == ":1"
