@@ -135,4 +135,4 @@ def test_a_second_stall_while_an_expiry_is_worked_out_deletes_no_key(tmp_path):
             wait_until((tmp_path / "stalled").exists, what="the first stall")
             link.call("EXPIRE", "lasting", 3600)
         # A refusal closes the first connection.
-        wait_until(lambda: ask((cluster.host, cluster.port), "GET", "lasting") == "v", 20, "the key")
+        wait_until(lambda: ask((cluster.host, cluster.port), "GET", "lasting") == b"v", 20, "the key")

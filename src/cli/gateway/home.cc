@@ -76,8 +76,8 @@ Result<Home> Home::Open(const std::string& path, uint64_t random) {
   return home;
 }
 
-// Every release writes the pid before it serves, but 0.5.0 writes no id. Each start puts the id in a new file, with that
-// file's birth. They don't match in a copy, which knows nothing of the processes that have run since it was made.
+// Every release writes the pid before it serves, but 0.5.0 writes no id. Each start puts the id in a new file, with
+// that file's birth. They don't match in a copy, which knows nothing of the processes that have run since it was made.
 Result<> Home::Identify(uint64_t random) {
   const std::string file = path_ + kIdFile;
   const std::string saved = ReadWholeFile(file).value_or("");
