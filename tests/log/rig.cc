@@ -36,6 +36,7 @@ void LogNode::Apply(const Record& record) {
 }
 
 LogTest::LogTest() {
+  world.WatchCommits([this](std::string_view record) { commits.OnCommit(record); });
   map.shards.resize(2);
   for (const char name : kNames) {
     const std::string text(1, name);
@@ -46,10 +47,13 @@ LogTest::LogTest() {
 }
 
 void LogTest::Boot(char name) {
+  const whole::CommitChecker::Site site{std::string(1, name), zones_[name]};
+  host(name).drive().WatchSyncs(
+      [this, site](uint64_t offset, std::string_view bytes) { commits.OnDurable(site, offset, bytes); });
   std::map<NodeId, Address> directory;
   for (const char other : kNames) directory[NodeIdOf(std::string(1, other))] = {std::string(1, other), kPort};
-  const auto node =
-      std::make_shared<LogNode>(host(name).Boot(), std::string(1, name), map, std::move(directory), zones_[name]);
+  const auto node = std::make_shared<LogNode>(host(name).Boot(), std::string(1, name), map, std::move(directory),
+                                              ZoneIdOf(site.zone));
   nodes_[name] = node.get();
   processes_[name] = node->peers.self();
   host(name).Own(node);
@@ -57,7 +61,7 @@ void LogTest::Boot(char name) {
 
 void LogTest::PutInOneZone(std::string_view names) {
   for (const char name : names) {
-    zones_[name] = ZoneIdOf(names);
+    zones_[name] = names;
     Boot(name);
   }
 }

@@ -9,6 +9,7 @@
 
 #include "log/logs.h"
 #include "sim/world.h"
+#include "whole/harness/commit_checker.h"
 
 namespace tercet {
 
@@ -85,6 +86,7 @@ class LogTest : public testing::Test {
   // How many of the running nodes have the record on disk.
   size_t CopiesOf(Epoch epoch, LogIndex index);
 
+  whole::CommitChecker commits;
   sim::World world{1};
   ClusterMap map;
   // For the proposals that follow.
@@ -97,7 +99,7 @@ class LogTest : public testing::Test {
   std::map<char, sim::Host*> hosts_;
   std::map<char, LogNode*> nodes_;
   std::map<char, Process> processes_;  // The latest of each, dead or alive.
-  std::map<char, ZoneId> zones_;
+  std::map<char, std::string> zones_;
   uint64_t epochs_ = 0;
 };
 

@@ -2,7 +2,9 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <cstdlib>
+#include <span>
 
 #include "cluster/copies.h"
 #include "log/wal/segment.h"
@@ -50,6 +52,7 @@ void CommitChecker::OnCommit(std::string_view bytes) {
   }
   CheckCopies(record, *log.opening);
   const bool first = std::exchange(log.last_commit, record.index()) == 0;
+  if (first) CheckTail(record.shard(), *log.opening);
   if (forks_excused_) return;
   // An owner may still hear of a commit after its successor has begun to serve.
   for (auto other = first ? epochs.begin() : epochs.upper_bound(record.epoch()); other != epochs.end(); ++other) {
@@ -66,6 +69,22 @@ void CommitChecker::CheckCopies(const Record& record, const Opening& opening) {
   on_breach(fmt::format("{} committed before two {} had synced it",
                         RecordLabel(record.shard(), record.epoch(), record.index()),
                         copies.two_machines ? "zones" : "machines"));
+}
+
+// An epoch's first commit also commits what it took over. Two machines synced all up to the last commit of each span.
+void CommitChecker::CheckTail(ShardId shard, const Opening& opening) {
+  const Lineage& lineage = opening.lineage;
+  for (const Span& span : std::span(lineage.spans).first(lineage.spans.size() - 1)) {
+    if (!shards_[shard][span.epoch].opening) continue;  // It is lost, or came on a disk of another cluster.
+    const LogIndex checked = std::max(shards_[shard][span.epoch].last_commit, opening.checkpoint.covered);
+    for (LogIndex index = std::max(span.first, checked + 1); index <= lineage.SpanEnd(span.first); ++index) {
+      const auto last = copies_.upper_bound({shard, span.epoch, index, UINT32_MAX});
+      const auto on_two = [](const auto& entry) { return entry.second.two_machines; };
+      if (std::any_of(copies_.lower_bound({shard, span.epoch, index, 0}), last, on_two)) continue;
+      return on_breach(fmt::format("epoch {} took over {} before two machines had synced it",
+                                   opening.placement.epoch.number, RecordLabel(shard, span.epoch, index)));
+    }
+  }
 }
 
 // An epoch's records have no gaps, so its last commit speaks for the others. A lineage tells only of uncovered records.

@@ -14,7 +14,8 @@ namespace tercet::whole {
 // Hears every commit of a simulated cluster, and judges it by the bytes that the disks have synced. It believes no
 // node's account of itself, so it finds a broken fence though no fault follows that would show a client the loss.
 //
-//  - Two copies: two machines have synced the record, in two zones if its epoch's members span two.
+//  - Two copies: two machines have synced the record, in two zones if its epoch's members span two. So have two
+//    machines each uncommitted record that an epoch takes over from an earlier one.
 //  - One history: unless a salvage came between them, a later epoch has every commit of an earlier one at its index.
 class CommitChecker {
  public:
@@ -48,6 +49,7 @@ class CommitChecker {
   static void Abort(const std::string& breach);
   static Name NameOf(const Record& record);
   void CheckCopies(const Record& record, const Opening& opening);
+  void CheckTail(ShardId shard, const Opening& opening);
   void CheckSuccession(ShardId shard, const EpochLog& earlier, const EpochLog& later);
 
   std::map<Name, Copies> copies_;
