@@ -218,8 +218,9 @@ void ShardLog::NoteEarlierSalvage(const Opening& opening) {
 
 bool ShardLog::Join(const Process& from, const Record& record) {
   auto opening = Decode<Opening>(record.body());
-  if (!opening || !opening->well_formed() || opening->placement.owner() != from ||
-      opening->placement.epoch != record.epoch() || !opening->placement.HasFollower(context_.peers.self())) {
+  if (!opening || !opening->well_formed() || opening->copy_after > opening->index() ||
+      opening->placement.owner() != from || opening->placement.epoch != record.epoch() ||
+      !opening->placement.HasFollower(context_.peers.self())) {
     return false;
   }
   // A controller that has forgotten the shard must not be able to create it again.

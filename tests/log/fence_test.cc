@@ -81,6 +81,32 @@ TEST_F(Fence, OnlyTheNamedProcessCanAcknowledge) {
   EXPECT_EQ(node('a').shown, Texts{});
 }
 
+TEST_F(Fence, PositionsThatAreOutOfOrderAreRefused) {
+  const Placement first = Change("abc", {});
+  const Process owner = node('a').peers.self();
+  node('b').log().OnAppend(owner, {.epoch = first.epoch, .last = 2, .commit = 3});
+  node('b').log().OnAppend(owner, {.epoch = first.epoch, .last = 3, .commit = 3, .covered = 4});
+
+  Placement next = first;
+  ++next.epoch.number;
+  const Opening opening{.placement = next, .lineage = {{{next.epoch, 3, {}}}}, .copy_after = 4};
+  const Record record = Record::Finish(Record::Draft(Encode(opening)), 0, RecordKind::kOpen, next.epoch, 3);
+  node('b').log().OnAppend(owner, {.epoch = next.epoch, .last = 3, .record = record.bytes()});
+  ASSERT_TRUE(Write('a', "one"));
+  EXPECT_EQ(node('b').log().follower()->epoch(), first.epoch);
+}
+
+TEST_F(Fence, TheCheckerOfCommitsFindsATailThatWasNotCopied) {
+  std::string breaches;
+  commits.on_breach = [&breaches](const std::string& breach) { breaches += breach; };
+  const Placement first = Change("ab", {});
+  host('b').Kill();
+  ASSERT_FALSE(Write('a', "tail"));
+  host('c').drive().WatchSyncs({});
+  Change("ac", first);
+  EXPECT_NE(breaches.find("took over record 3"), std::string::npos);
+}
+
 TEST_F(Fence, ALateAcknowledgementDoesNotMakeAWipedNodeAWitness) {
   const Placement first = Change("abc", {});
   world.Isolate(host('c'));

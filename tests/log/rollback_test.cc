@@ -265,5 +265,36 @@ TEST_F(Rollback, AMemberOfAForgottenOpeningEndsAnEarlierEpoch) {
   EXPECT_TRUE(node('c').logs.ShardsKept().empty());
 }
 
+// Its trim is of a history that the others have forgotten, so it would drop the new records as they came.
+TEST_F(Rollback, ANodeThatDidNotGoBackWithTheOthersIsNoCopyOfWhatItHasTrimmed) {
+  commits.ExcuseForks();
+  const Placement first = Change("abc", {});
+  std::map<char, sim::DiskImage> images;
+  for (const char name : {'a', 'b', 'c'}) images[name] = host(name).drive().Save();
+  Change("abd", first);
+  for (int i = 0; i < 10; ++i) ASSERT_TRUE(Write('a', "forgotten"));
+  const auto cover_all = [this] {
+    Leader& leader = *node('a').log().serving();
+    leader.AppendInstall({leader.commit(), {}});
+    world.RunFor(3s);
+  };
+  cover_all();
+  for (const auto& [name, image] : images) {
+    host(name).CutPower();
+    host(name).drive().Restore(image);
+    Boot(name);
+  }
+
+  Change("abd", first);
+  world.Partition(host('a'), host('b'));
+  EXPECT_FALSE(Write('a', "on one disk"));
+  world.HealAll();
+  world.RunFor(3s);
+  for (int i = 0; i < 15; ++i) ASSERT_TRUE(Write('a', "past the trim"));
+  cover_all();
+  world.Partition(host('a'), host('b'));
+  EXPECT_TRUE(Write('a', "on two disks"));
+}
+
 }  // namespace
 }  // namespace tercet::rollback_test

@@ -47,7 +47,8 @@ bool ChainWriter::Leads(const std::optional<ChainWriter>& found) const {
 
 bool ChainWriter::Take(const Record& record) {
   TERCET_CHECK(record.index() == next());
-  TERCET_CHECK(body_.empty() || record.epoch() >= taken_.epoch);  // Otherwise `taken_` may be as the place had it.
+  // It may have been fetched from a node with another history. With no body, `taken_` may be as the place had it.
+  if (!body_.empty() && record.epoch() < taken_.epoch) return false;
   if (const std::optional<Manifest> manifest = ManifestIn(record)) {
     // A restore has changed the shard in a way that the log does not hold.
     if (manifest->restoration.loaded > chain_.after) return false;

@@ -27,7 +27,7 @@ class ChainWriter {
   bool Leads(const std::optional<ChainWriter>& found) const;
 
   // Returns false, and does not take the record, if it shows that the seconds before it can't be told apart, or if
-  // it is of another era.
+  // it is of another era or an earlier epoch.
   // Requires: its index is next().
   bool Take(const Record& record);
   // Over records that a salvage gave up.

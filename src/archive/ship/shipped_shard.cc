@@ -114,7 +114,7 @@ void ShippedShard::Take(const Record& record) {
     return Resume(writer_);
   }
   proven_ = true;
-  if (!writer_->Take(record)) return Break("its time was unknown or has leapt");
+  if (!writer_->Take(record)) return Break("its time was unknown or has leapt, or its epoch fell");
   context_.waiting_bytes += record.bytes().size();
 }
 

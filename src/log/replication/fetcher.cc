@@ -27,7 +27,7 @@ std::vector<Record> ParseReply(const FetchRecords& request, const std::vector<By
   for (const Bytes& bytes : reply) {
     auto record = Record::Parse(bytes);
     if (!record || record->shard() != request.shard || record->epoch() != request.wanted.epoch ||
-        record->index() != request.wanted.first + records.size()) {
+        record->index() != request.wanted.first + records.size() || record->index() > request.wanted.last) {
       break;
     }
     records.push_back(std::move(*record));

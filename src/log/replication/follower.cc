@@ -145,7 +145,10 @@ void Follower::Advance() {
   const Lineage& lineage = opening_.lineage;
   // Skipping what a checkpoint covers is an acknowledgement too, so it waits until the trim is on disk.
   const LogIndex trimmed = store.memory(shard_).trimmed;
-  const LogIndex held = store.Reach(shard_, lineage, std::max(track_.held, store.synced_trim(shard_)), true);
+  const LogIndex synced_trim = store.synced_trim(shard_);
+  // One past all that this history has covered is of another, which the shard forgot when its disks were put back.
+  const bool foreign = synced_trim >= opened_at_ && synced_trim > track_.covered;
+  const LogIndex held = store.Reach(shard_, lineage, std::max(track_.held, foreign ? 0 : synced_trim), true);
   const bool was_complete = track_.whole >= track_.held;
   // A salvage takes the trim back when it commits.
   const bool same_history = store.memory(shard_).salvaged == opening_.checkpoint.salvaged;
