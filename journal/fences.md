@@ -1,7 +1,8 @@
 # Do the tests of the log and the roles have teeth?
 
 **Problem.** A fence that no test misses can be removed by accident, and random seeds reach most of these races rarely or
-never. [hand-off.md](hand-off.md) has the same study for the deep levels.
+never. [hand-off.md](hand-off.md) has the same study for the deep levels, and
+[commit-checker.md](commit-checker.md) repeats it with a judge that hears every commit.
 
 **Method.** Each fence was taken out of a copy of its source file, which was linked into `log_test` and then into the
 scripted part of `whole_test`. The table names one test that failed. Where none did at first, marked \*, the test named was
