@@ -219,6 +219,15 @@ TEST_F(Examination, AnOwnerWhoseCommitsAreSlowForNoFaultOfItsOwnIsNotRelieved) {
   EXPECT_EQ(cuts(), 0);
 }
 
+TEST_F(Examination, ProbesThatWaitForABusyLoopBlameNeitherDiskNorLink) {
+  StartClients();
+  for (const char* name : {"write-1", "write-2", "write-3", "write-4"}) VitalsOf(name) = Working(50ms);
+  VitalsOf("write-1") = VitalsOf("write-2") = Working(190ms);
+  VitalsOf("write-1").disk_delay_us = VitalsOf("write-2").link_delay_us = 500'000;
+  rig.world.RunFor(20s);
+  EXPECT_EQ(cuts(), 0);
+}
+
 TEST_F(Examination, ADiskThatAllShareMayHang) {
   for (uint64_t wait_us = 0; wait_us < 10'000'000; wait_us += 100'000) {
     for (const auto& [name, seat] : rig.seats()) VitalsOf(name).disk_wait_us = wait_us + Hash(name) % 500'000;

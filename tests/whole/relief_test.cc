@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "base/hash.h"
 #include "whole/harness/gateway_script.h"
 #include "whole/harness/open_load.h"
 #include "whole/harness/script.h"
@@ -167,6 +168,37 @@ TEST_F(NearTheLimit, ANodeWhoseCpuIsFarSlowerIsRelieved) {
   EXPECT_TRUE(world.RunUntil([&] { return cuts() > 0; }, 8s));
   world.RunFor(10s);
   EXPECT_LT(LongestWaitIn(2s), 100ms);
+}
+
+// A shard's clients may wait for over 100 ms at one owner and far less at the next.
+TEST_F(UnderLoad, LinksThatAreAllNoisyCostNoNodeItsShards) {
+  world.RunFor(30s);
+  uint64_t longest = 0;
+  for (int spell = 0; spell < 40; ++spell) {
+    for (const std::string& name : cluster.Nodes())
+      world.SlowHost(cluster.host(name), {1ms + 1ms * (Hash(name + std::to_string(spell / 2)) % 24)});
+    if (spell == 20) cluster.host("write-1").Kill();
+    longest = std::max<uint64_t>(longest, LongestWaitIn(2s) / 1ms);
+  }
+  EXPECT_GT(longest, 100);
+  EXPECT_EQ(cuts(), 0);
+}
+
+// A stall that passes for a crash takes its shards before it has been judged.
+TEST_F(UnderLoad, ANodeThatFailsOverGetsNoShardBackWhileItStalls) {
+  Stutter("write-1", 20ms, 250ms);
+  world.RunFor(7 * 270ms - 10ms);
+  stutters.Reset();
+  cluster.host("write-1").Pause(true);
+  world.RunFor(2s);
+  ASSERT_EQ(Owned("write-1"), 0);
+  ASSERT_EQ(cuts(), 0);
+  Stutter("write-1", 20ms, 250ms);
+  world.RunFor(1s);
+  EXPECT_LT(LongestWaitIn(20s), 50ms);
+  stutters.Reset();
+  world.RunFor(35s);
+  EXPECT_EQ(Owned("write-1"), 2);
 }
 
 }  // namespace

@@ -17,6 +17,7 @@ constexpr int kOutlierFactor = 4;
 // Virtual machines that share their cores and links have lasting delays of up to about 20 ms.
 constexpr Duration kLeastSlowness = 50ms;
 constexpr Duration kLeastHarm = 100ms;
+constexpr int kTurnsPerProbe = 2;
 // A request meets a node's delay this often at most: on its way in and out, and in its commit.
 constexpr int kDelaysPerWait = 4;
 // No probe of a link shows more.
@@ -53,12 +54,14 @@ bool StandsOut(Duration delay, Duration usual, Duration floor) {
   return delay > std::max(floor, kOutlierFactor * usual);
 }
 
-// A late loop delays the other two probes as well, so it is blamed first.
+// A late loop delays the other two probes as well, so it is blamed first. Even if it is no later than its peers' loops,
+// a probe that takes only as long as its waits for that loop says nothing of the link or the disk.
 Slowness FindSlowness(const Delays& own, const Delays& usual) {
   for (const Slowness& each : {Slowness{Ailment::kSlowCpu, own.loop, usual.loop, own.stall},
                                Slowness{Ailment::kSlowLink, own.link, usual.link, own.link},
                                Slowness{Ailment::kSlowDisk, own.disk, usual.disk, own.disk}}) {
-    if (StandsOut(each.delay, each.usual, kLeastSlowness)) return each;
+    const Duration of_loop = each.cause == Ailment::kSlowCpu ? Duration() : kTurnsPerProbe * own.loop;
+    if (StandsOut(each.delay, each.usual, std::max(kLeastSlowness, of_loop))) return each;
   }
   return {};
 }
