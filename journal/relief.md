@@ -88,7 +88,8 @@ A second script, with eight write nodes that stutter in turn at 150,000 writes a
 A model that did not write the rule tried it, and read the tests that it replaced.
 
 **A node that stalls got its shards back.** This is the likely cause of the reliefs after 7 and 9 s above, where the p99 was calm for a while in between. In a run that showed status, a stall passed for a crash, and the node's shards failed over.
-With no clients it was `no-harm`, so it got 23 shards back and harmed their clients for 2 s more. It now gets none while its stalls would harm, since keeping shards away moves nothing.
+With no clients it was `no-harm`, so it got 23 shards back and harmed their clients for 2 s more. It now gets none while its loop is late enough to harm, since keeping shards away moves nothing.
+Our first version counted only stalls without CPU. `ANodeWhoseCpuIsFarSlowerIsRelieved` then failed in the same way, with or without it, so all lateness counts.
 In one run of each on a busy machine, it was relieved after 7 s with 164 moves before the change, and after 4 s with 118. That was not measured again on the quiet machine.
 A node whose stalls begin only with its fall can still get shards before its probes show them. In the simulator that one was relieved 3.6 s after its return.
 

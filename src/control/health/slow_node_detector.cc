@@ -463,9 +463,9 @@ void SlowNodeDetector::RationDuties(const Patient& patient, Norm& norm, const st
   // A node that is back from an outage has lost its duties already, so it costs nothing to keep them away.
   const unsigned outages = detector_.Of(node.id()).outages;
   const bool bad_return = cause == Ailment::kSlowLink && (Unproven(node) || (outages > 1 && NewlyBack(node.id())));
-  // So has one whose stall passed for a crash. It harms nobody now, but would as soon as it got a shard back.
+  // So has one whose late loop passed for a crash. It harms nobody now, but would as soon as it got a shard back.
   const bool would_harm = node.info().role == Role::kWrite && chart.shards == 0 && cause == Ailment::kSlowCpu &&
-                          diagnosis.relief == Relief::kNoHarm && Harms(facts.slowness.idle, facts.usual_wait);
+                          diagnosis.relief == Relief::kNoHarm && Harms(facts.slowness.delay, facts.usual_wait);
   if ((bad_return || would_harm) && facts.spared) {
     chart.duties.Cut(now, true);
   } else if (diagnosis.relief >= Relief::kHalf) {
