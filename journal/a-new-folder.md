@@ -68,4 +68,6 @@ What is left of SC1 is a snapshot of the volume, and a proxy that leads to anoth
 So it was not built. It would bring SC2 to every gateway with a volume, and do nothing for the proxy, whose two ports don't overlap. Letting all ports of a kernel overlap would make each pod pay for its neighbours.
 A count of starts, kept in the folder and told to the nodes, would catch a snapshot and blame nobody else. It needs a new field in the hail and in the nodes' file, and was not tried.
 
+The price that the second try found is gone: `tercet local down` waits up to a second for the nodes to save the gateway's stop. Before, the sixth copy of a stopped cluster refused writes, and so did the test that delays a node.
+
 With 8,000 idle connections at `--memory` 64 MiB, pipelines, `WATCH`, `SCAN` and values of 1 MiB went through a reload and a failover with no error and no lost update.

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <thread>
 #include <utility>
 
 #include "base/admin_key.h"
@@ -18,9 +19,11 @@
 #include "cli/local/readiness.h"
 #include "cli/local/reconfigure.h"
 #include "control/controller.h"
+#include "posix/data_folder.h"
 #include "posix/fd.h"
 #include "posix/host.h"
 #include "posix/whole_file.h"
+#include "resp/connection/known_gateways.h"
 
 namespace tercet::cli {
 namespace {
@@ -160,6 +163,17 @@ Result<> Stop(const std::vector<const Member*>& members) {
 void Terminate(const Member& member) {
   for (const Child& earlier : member.replaced) earlier.Terminate();
   member.child.Terminate();
+}
+
+// If a node were killed before it has saved a gateway's stop, a copy of the cluster would take that for a crash.
+// Gateways that were started by hand may never stop, so the wait is short.
+void AwaitStopsSaved(const Layout& layout) {
+  const auto lists_gateway = [&layout](const Member& member) {
+    return member.is_node() && member.child.Running() &&
+           !resp::link::KnownGateways::Read(*posix::OpenSharedFolder(layout.DataPath(member))).running.empty();
+  };
+  for (int tries = 0; tries < 100 && std::ranges::any_of(layout.members, lists_gateway); ++tries)
+    std::this_thread::sleep_for(10ms);
 }
 
 Result<> AwaitStarted(const Layout& layout, const Member& member) {
@@ -325,6 +339,7 @@ Result<> LocalStart(const std::string& dir, const std::string& name, const std::
 Result<> LocalDown(const std::string& dir) {
   const auto layout = Change(dir, [](Layout& cluster) {
     for (const Member* gateway : cluster.WithRole(kGateway)) Terminate(*gateway);
+    AwaitStopsSaved(cluster);
     std::vector<const Member*> members;
     members.reserve(cluster.members.size());
     for (const Member& member : cluster.members) members.push_back(&member);

@@ -15,6 +15,12 @@ constexpr size_t kLongestHost = 255;
 
 }  // namespace
 
+KnownGateways::Saved KnownGateways::Read(Disk& disk) {
+  return ReadSmallFile(disk, kGatewaysFolder, kGatewaysFile, kGatewaysVersion)
+      .and_then([](const Bytes& bytes) { return Decode<Saved>(bytes); })
+      .value_or(Saved());
+}
+
 void KnownGateways::Note(const Presence& presence, uint64_t roll_call_heard) {
   if (presence.reach.host.size() > kLongestHost) return;
   if (entries_.size() >= kMost && !entries_.contains(presence.gateway)) {
@@ -58,11 +64,7 @@ void KnownGateways::Tick() {
 void KnownGateways::SyncFile() {
   if (file_ == FileState::kUnread) {
     file_ = FileState::kReading;
-    const auto read = [&disk = runtime_.disk()] {
-      return ReadSmallFile(disk, kGatewaysFolder, kGatewaysFile, kGatewaysVersion)
-          .and_then([](const Bytes& bytes) { return Decode<Saved>(bytes); })
-          .value_or(Saved());
-    };
+    const auto read = [&disk = runtime_.disk()] { return Read(disk); };
     runtime_.Compute(Pool::kRead, read, life_.Bind([this](const Saved& saved) {
       for (const Presence& presence : saved.running) entries_.try_emplace(presence.gateway, Entry{presence});
       file_ = FileState::kIdle;

@@ -21,6 +21,9 @@ class KnownGateways {
     std::vector<Presence> running;
   };
 
+  // From a node's data folder. Empty if that fails.
+  static Saved Read(Disk& disk);
+
   explicit KnownGateways(Runtime& runtime) : runtime_(runtime) {}
 
   // A hail may have been under way for long. So a gateway shows that it lives by the number of a roll call, which rises

@@ -2,17 +2,19 @@
 
 import os
 import re
+import shutil
 import signal
 import socket
 import stat
 import subprocess
+import threading
 import time
 from contextlib import suppress
 from pathlib import Path
 
 import pytest
 
-from ops.gateways import SHAPE, Client, seed
+from ops.gateways import SHAPE, Client, await_end, seed
 from ops.pools import allow_many_files, peak_mib_under_pool, writes
 from support.cluster import TERCET, Cluster, wait_until
 
@@ -147,6 +149,29 @@ def test_a_folder_of_its_own_spares_it_the_crashes_of_others_though_it_is_rename
     (pod.volume / "home").rename(pod.volume / "moved")
     pod.start(f"--socket={pod.socket}", f"--data={pod.volume}/moved")
     assert Client(pod.socket).ask("INCR visits") == ":2"
+
+
+def test_a_copy_of_a_stopped_local_cluster_refuses_nothing_though_a_node_was_slow(pod):
+    cluster, aside = pod.cluster, pod.volume / "aside"
+    client = Client((cluster.host, cluster.port))
+    assert {client.ask(f"SET k{number} 1") for number in range(50)} == {client.ask("QUIT")} == {"+OK"}
+    slow, gateway = cluster.node("write-2"), cluster.node("gateway-1")["pid"]
+    wait_until(Path(slow["data_dir"], "node/gateways").exists, what="the node to save the gateway")
+
+    def resume_late():
+        await_end(gateway)
+        time.sleep(0.2)
+        with suppress(ProcessLookupError):
+            os.kill(slow["pid"], signal.SIGCONT)
+
+    cluster.pause("write-2")
+    threading.Thread(target=resume_late).start()
+    cluster.stop()
+    subprocess.run(["cp", "-a", cluster.dir, aside], check=True)
+    shutil.rmtree(cluster.dir)
+    aside.rename(cluster.dir)
+    cluster.up()
+    assert Client((cluster.host, cluster.port)).ask("INCR visits") == ":1"
 
 
 def test_nodes_that_restart_too_still_know_of_the_crash(pod):
