@@ -26,6 +26,7 @@ class Handshakes {
   // Destroying the result gives up.
   std::shared_ptr<void> Accept(Fd socket, std::unique_ptr<Transport> transport, std::string host, Done done);
   std::shared_ptr<void> Dial(Fd socket, std::unique_ptr<Transport> transport, std::string host, Done done);
+  void Shutdown() { workers_.Shutdown(); }
 
  private:
   static constexpr unsigned kThreads = 2;

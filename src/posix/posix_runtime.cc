@@ -59,6 +59,7 @@ class Impl final : public PosixRuntime {
   ~Impl() override {
     for (WorkerPool& pool : pools_) pool.Shutdown();
     helper_.Shutdown();
+    network_.Shutdown();
     terminate_.reset();
     loop_->DropTasks();
   }

@@ -41,6 +41,11 @@ class TcpNetwork final : public Network {
   std::unique_ptr<Stream> Adopt(LooseSocket loose, bool secure);
   // From now on, one read of an accepted stream takes no more than `room` says, or than its handler expects.
   void LimitReads(Function<size_t()> room) { connections_.read_room = std::move(room); }
+  // Waits for its threads, which hand the loop no task after this.
+  void Shutdown() {
+    handshakes_.Shutdown();
+    connections_.memory_worker.Shutdown();
+  }
 
  private:
   Result<> Load(const std::optional<TlsOptions>& options, std::unique_ptr<TlsContext>& context);

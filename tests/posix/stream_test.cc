@@ -198,7 +198,8 @@ TEST_P(Streams, WritingToAClosedConnectionEndsIt) {
     bool ended = false;
   } server;
   accepted_->SetHandler(&server);
-  Idle();
+  accepted_->Write("shaken");
+  ASSERT_TRUE(Until([&] { return !client_.input.empty(); }));
   client_.stream.reset();
   ASSERT_TRUE(Until([&] { return server.ended; }));
   EXPECT_FALSE(server.closed);
