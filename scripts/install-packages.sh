@@ -8,7 +8,7 @@ declare -A needs=(
            libgmock-dev libutf8proc-dev"
   [run]="etcd-server etcd-client redis-tools"
   [test]="python3-pytest python3-pytest-xdist python3-redis nodejs npm iproute2 nftables openssl
-          chromium chromium-driver python3-selenium prometheus prometheus-redis-exporter systemd tcpdump strace
+          chromium chromium-driver python3-selenium prometheus prometheus-redis-exporter systemd tcpdump strace gdb
           gcc libhiredis-dev golang-go golang-gopkg-redis.v5-dev"
   [scenarios]="python3-matplotlib python3-redis"
   [fuzz]="clang-16 libclang-rt-16-dev"
