@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "base/units.h"
+#include "peer/process.h"
 
 namespace tercet {
 
@@ -17,6 +18,9 @@ struct AskReady {
     bool ready = false;
     std::string why_not;
   };
+
+  // It may come over a link that the leader dialled by address alone, which does not say what node is at its end.
+  Process process;
 };
 
 }  // namespace tercet

@@ -74,9 +74,9 @@ class Service : public Controller {
       respond(leader_ ? leader_->OnAskEntry(from.node, ask)
                       : guard_.Objection().map([this] { return Admittance{Elsewhere()}; }));
     });
-    peers_.Serve<AskReady>([this](const Process& from, AskReady, Responder<AskReady> respond) {
+    peers_.Serve<AskReady>([this](const Process&, const AskReady& ask, Responder<AskReady> respond) {
       if (!leader_) return respond(Fail(Code::kUnavailable, Elsewhere().why));
-      leader_->ready_check().OnAsk(from, std::move(respond));
+      leader_->ready_check().OnAsk(ask.process, std::move(respond));
     });
     peers_.Serve<AskErased>([this](const Process&, AskErased ask, Responder<AskErased> respond) {
       std::erase_if(ask.nodes, [this](const KnownNode& node) { return !leader_ || !leader_->roster().IsErased(node); });

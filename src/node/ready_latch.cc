@@ -42,7 +42,7 @@ void ReadyLatch::Ask() {
     runtime_.After(kOldStatusDelay + kOldStatusDelayPerNode * std::ssize(map_.nodes),
                    life_.Bind([this, leader] { AskForStatus(leader); }));
   };
-  peers_.Call(map_.leader, AskReady{}, kReadyAnswerTimeout, life_.Bind(take));
+  peers_.Call(map_.leader, AskReady{peers_.self()}, kReadyAnswerTimeout, life_.Bind(take));
 }
 
 void ReadyLatch::AskForStatus(NodeId leader) {
