@@ -142,3 +142,17 @@ With [a patch](patches/stalls-hide-no-longer-one.patch) for that, 0 of 80 did, w
 `test_kills_and_a_freeze_cause_only_pauses` failed once in CI. In its failover of 5 s, go-redis had one read time out, and then 2,040 writes refused by the fence.
 The crowd excuses that fence after a call of 3 s, but did not time its walks, which use the same pool of connections. A timeout in any other call would have been excused, so this one was a walk.
 Walks are now timed like the other calls. That excuses one more case of a documented cost: a connection that ends with a reply owed fences the slots that it has lately written, even if that reply is a read's.
+
+## An import that stopped after an outage
+
+`test_an_import_waits_out_an_outage_that_outlasts_the_gateways_deadline_and_applies_each_row_once` once printed 17,119 rows of 20,000, at a load of about 100. Its error and its status were not kept.
+An import prints its counts when it fails too, and succeeds only with no row open. Over 50 further runs passed, some on one core and some with stuttering nodes, so the cause is not proved. Reading found two ways to that ending:
+
+- A lane took its deadline from its first order. If an owner refused that one as never applied, while a later one stayed in doubt, the later one got `-UNCERTAIN` after 10 s, and not after the import's minute.
+  A lane now has the longer deadline if any of its writes is in doubt. `GatewayReceiptsOfAnImport.*` fails when only the first is looked at. This is the likelier cause.
+- The import took a write that was barred behind a fenced one for one that may have run, since that error does not end with "it was not sent". `test_a_row_that_surely_did_not_run_is_sent_again` has that case, which failed before.
+
+## A write node just over a limit of 256 MiB
+
+`test_nodes_fit_their_budgets_to_the_limit` once saw a peak of 259 MiB. Run side by side at a load of 100 to 140, this release peaked at 228, 250, 254, 184 and 244 MiB, and 0.5.0 at 236, 248, 249, 259 and 265.
+Both had about 82 MiB before the values of 15 MiB. So the excess is not new. Its cause is not known, and it is not fixed.

@@ -201,7 +201,7 @@ class Orders {
   // Dates the trouble from when the order began to wait.
   void Backdate(Trouble& trouble, const Order& order, Instant since);
   Duration Waited(const Trouble& trouble) const { return context_.now - std::max(trouble.since, context_.ThawedAt()); }
-  bool Overdue(const Trouble& trouble, const Order& first) const;
+  bool Overdue(const Trouble& trouble, const Lane& lane);
   // Requires: none of the lane is under way.
   void Withhold(const Lane& lane);
   // Fails all that the lane holds, and erases it. Requires: none is under way.

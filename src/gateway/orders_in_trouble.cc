@@ -41,7 +41,7 @@ bool Orders::WaitsOutTrouble(Slot slot, Lane& lane) {
   if (lane.cramped) Excuse(slot, {}, PacedUntil());
   const Trouble& trouble = troubles_.at(slot);
   if (hurried_ && Waited(trouble) >= kHurriedDeadline) Withhold(lane);
-  if ((hurried_ || !trouble.refusal.empty()) && Overdue(trouble, At(lane.first))) {
+  if ((hurried_ || !trouble.refusal.empty()) && Overdue(trouble, lane)) {
     GiveUp(slot, lane, trouble.refusal.empty() ? ErrorReply(router_.Obstacle({})) : Bytes(trouble.refusal));
     return true;
   }
@@ -52,7 +52,7 @@ void Orders::AwaitRoute(Lane& lane, const Order& order, const Router::Route& rou
   Trouble& trouble = Troubled(order.slot, lane);
   Backdate(trouble, order, context_.now);
   trouble.refusal = {};
-  if (Overdue(trouble, order) || router_.Hopeless(route)) GiveUp(order.slot, lane, ErrorReply(router_.Obstacle(route)));
+  if (Overdue(trouble, lane) || router_.Hopeless(route)) GiveUp(order.slot, lane, ErrorReply(router_.Obstacle(route)));
 }
 
 bool Orders::Withholds(Lane& lane, uint64_t sequence, const Router::Route& route) {
@@ -175,12 +175,18 @@ void Orders::Backdate(Trouble& trouble, const Order& order, Instant since) {
   if (!trouble.overloaded) outage_clock_.Count(trouble.since, context_.now);
 }
 
-bool Orders::Overdue(const Trouble& trouble, const Order& first) const {
+// A lane is given up as a whole, so it has the deadline of a write in doubt if it holds any, though its first is not.
+bool Orders::Overdue(const Trouble& trouble, const Lane& lane) {
   const Duration waited = Waited(trouble);
-  if (trouble.overloaded && !hurried_) return context_.retries.PassedBy(waited, context_.now);
-  const bool brief = trouble.brief || (hurried_ && !first.in_doubt);
-  const Duration deadline = first.in_doubt && !hurried_ ? router_.DeadlineInDoubt() : context_.options.deadline;
-  return trouble.final || waited >= (brief ? kHurriedDeadline : deadline);
+  const bool brief = trouble.brief || (hurried_ && !At(lane.first).in_doubt);
+  const bool due = trouble.overloaded && !hurried_
+                       ? context_.retries.PassedBy(waited, context_.now)
+                       : trouble.final || waited >= (brief ? kHurriedDeadline : context_.options.deadline);
+  if (!due || trouble.final || brief || hurried_ || waited >= router_.DeadlineInDoubt()) return due;
+  for (uint64_t i = lane.first;; i += At(i).next) {
+    if (At(i).state != State::kDone && At(i).in_doubt) return false;
+    if (i == lane.last) return true;
+  }
 }
 
 void Orders::Withhold(const Lane& lane) {

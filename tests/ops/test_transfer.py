@@ -257,7 +257,10 @@ def test_an_import_undoes_no_write_that_followed_an_uncertain_row(tmp_path, doub
     assert run({}, *again)[:2] == ([*"acc"], 0)
 
 
-@pytest.mark.parametrize("fate", ["it was not sent", "it was left out"])
+BEHIND_A_FENCE = "so it was not sent; an earlier command of this connection and slot was refused"
+
+
+@pytest.mark.parametrize("fate", ["it was not sent", "it was left out", BEHIND_A_FENCE])
 def test_a_row_that_surely_did_not_run_is_sent_again(tmp_path, fate):
     (tmp_path / "rows.csv").write_text("key,value\na,1\n")
     replies = [":1", f"-UNCERTAIN it may be a repeat; {fate}"]

@@ -1,5 +1,6 @@
 // A gateway that has missed the reply to a write learns it from the log, and the write is applied once.
 
+#include "base/transfer_patience.h"
 #include "whole/harness/gateway_script.h"
 
 namespace tercet::whole::gateway_receipts_test {
@@ -143,6 +144,46 @@ TEST_F(GatewayReceipts, AWriteThatWaitedAtAnOwnerIsNotRunWhenItsShardComesBack) 
   world.RunFor(10s);
   ASSERT_EQ(cluster.OwnerOf("k"), first);
   EXPECT_EQ(app.Call({"GET", "k"}), "2");
+}
+
+// An owner in debt then refuses a write before the gateway takes its link for silent.
+Shape WithQuickRefusals() {
+  Shape shape{.shards = 1};
+  shape.settings.debt_limit_bytes = 1 * kMiB;
+  shape.settings.request_timeout = 300ms;
+  return shape;
+}
+
+class GatewayReceiptsOfAnImport : public GatewayScript {
+ protected:
+  GatewayReceiptsOfAnImport() : GatewayScript(WithQuickRefusals()) {}
+};
+
+TEST_F(GatewayReceiptsOfAnImport, AWriteInDoubtKeepsItsDeadlineBehindOneThatIsNot) {
+  ASSERT_EQ(app.Call({"CLIENT", "SETNAME", std::string(kTransferClientName)}), "OK");
+  ASSERT_EQ(app.Call({"SET", "k", "0"}), "OK");
+  for (const std::string& node : cluster.Nodes(Role::kMerge)) cluster.host(node).Pause(true);
+  PlainClient filler(cluster, gateway);
+  for (int i = 0; filler.Call({"SET", "{other}" + std::to_string(i), Noise(10'000)}) == "OK"; ++i) world.RunFor(10ms);
+
+  world.Isolate(gateway.host());
+  app.Send({"SET", "k", "1"});
+  app.Send({"SET", "{k}slow", Noise(200 * kKiB)});
+  ASSERT_TRUE(world.RunUntil([this] { return gateway.counter("gateway.write_in_doubt") == 2; }, 5s));
+
+  // The owner refuses the first, which it has never applied. The second is still on its way when the link breaks.
+  const uint64_t turned_back = gateway.counter("gateway.turned_back");
+  world.HealAll();
+  world.SlowLink(gateway.host(), cluster.host(cluster.OwnerOf("k")), {.bytes_per_second = 40 * kKiB});
+  ASSERT_TRUE(world.RunUntil([&] { return gateway.counter("gateway.turned_back") > turned_back; }, 20s));
+  world.Isolate(gateway.host());
+  for (const std::string& node : cluster.Nodes(Role::kMerge)) cluster.host(node).Pause(false);
+  world.RunFor(15s);
+
+  world.HealAll();
+  world.SlowLink(gateway.host(), cluster.host(cluster.OwnerOf("k")), {});
+  EXPECT_EQ(app.Next(), "OK");
+  EXPECT_EQ(app.Next(), "OK");
 }
 
 // To its node, that transaction is a read.
