@@ -10,5 +10,5 @@
 | PR4 | A watch that was left unused refused other transactions of its tag | Every end of a watch fenced its slot | `GatewayLosesAConnection.AnOrderlyClose*` |
 | PR5 | `SET IFNEWER` succeeded behind a fenced write of its pipeline and slot | A fence's refusal raised no bar | `GatewayRepeats.NoWriteOfItsSlot*` |
 
-**What is left (FK1).** Where the gateway can't tell where a call began, a fence also covers keys of earlier calls. No rule can be exact: a client that sends the last piece of a pipeline and then reads looks like one that reads and then begins a call.
+**What is left (FN1).** Where the gateway can't tell where a call began, a fence also covers keys of earlier calls. No rule can be exact: a client that sends the last piece of a pipeline and then reads looks like one that reads and then begins a call.
 `test_a_pipeline_of_large_pieces*` is the expected failure.

@@ -15,6 +15,7 @@ Each page says what was tried, or that nothing was. The [README](../../README.md
 | R35, R38, R40 | [What the controller can't do, or can't see](R35-R38-R40-what-the-controller-cannot-do.md) |
 | R71 | [The bound for naming a thin link holds on most seeds only](R71-a-thin-link-may-first-pass-for-an-outage.md) |
 | R75 | [Random seeds missed some planted faults](R75-faults-that-only-scripts-catch.md) |
+| JU1 | [An overload that stops loops for seconds can cost a sound node its duties](../relief.md) |
 | K37 | [A restore can't go on once its second has expired](K37-a-restore-outlasted-its-second.md) |
 | SC1, SC2 | [A gateway that has lost its folder can miss a crash, or see one that does not concern it](SC1-SC2-what-a-lost-folder-still-costs.md) |
 | V10 | [A frozen node is found late](V9-V10-the-price-of-calm-under-overload.md) |
@@ -77,7 +78,7 @@ The case that first showed each of these no longer does, or only a part of it. I
 | SL2 | [The rest of a `MULTI` ran alone on a connection that opened late](SL2-the-rest-of-a-multi-ran-on-a-late-connection.md) |
 | SL3 | [A transaction with no key passed the fence of a lost watch](SL3-a-transaction-with-no-key-passed-a-lost-watch.md) |
 | GJ1 | [A nameless client that reads its replies and resets is fenced](GJ1-a-nameless-client-that-resets-is-fenced.md) |
-| PR1 to PR5, FK1 | [The sender's fence refused innocent writes](PR1-PR5-the-fence-refused-innocent-writes.md) |
+| PR1 to PR5, FN1, FN2 | [The sender's fence refused innocent writes](PR1-PR5-the-fence-refused-innocent-writes.md) |
 | ST2 to ST7 | [What the fixes of time left, and what they cost](ST2-ST7-what-the-fixes-of-time-left.md) |
 | ZA4 | [A step back that begins no era can mix a second, or end the archive's seconds](ZA4-steps-that-begin-no-era.md) |
 

@@ -5,11 +5,10 @@ import subprocess
 import time
 from pathlib import Path
 
-import pytest
-
 from faults.rig import Rig, shifted_clocks
 from known.wire import Link, ask
 from support.cluster import Cluster, tercet, wait_until
+from support.needs import need
 
 
 def test_wall_clocks_jump_both_ways(tmp_path):
@@ -124,8 +123,8 @@ def test_a_stall_of_a_second_refuses_no_command_that_needs_the_time(tmp_path):
         assert "the time is not known" not in str([link.reply() for _ in range(3)])
 
 
-@pytest.mark.skipif(not shutil.which("gdb"), reason="only a debugger can put a stall at one line")
 def test_a_second_stall_while_an_expiry_is_worked_out_deletes_no_key(tmp_path):
+    need(shutil.which("gdb"), "gdb, since only a debugger can put a stall at one line")
     with Cluster(tmp_path / "cluster", write=1, shards=1) as cluster, Link((cluster.host, cluster.port), 60) as link:
         assert link.call("SET", "lasting", "v") == "OK"
         steps = ["break tercet::resp::KeyJob::Run", f"shell touch {tmp_path}/stalled; sleep 1.05", "continue",

@@ -8,7 +8,7 @@ from ops.test_restore import leave_behind
 from support.cluster import Cluster, tercet
 
 
-@known("an export through a gateway of a standby", seconds=10)
+@known("EY1", seconds=10)
 def test_an_export_through_a_gateway_says_that_a_standby_lags():
     with small_cluster() as cluster, Cluster(Path("standby").absolute(), shards=4, gateway=1) as standby:
         leave_behind(cluster, standby)

@@ -48,7 +48,7 @@ def test_a_late_transaction_does_not_run_without_its_watch_though_another_was_re
         promised(transact() != "*1", "a transaction ran without its lost watch")
 
 
-@known("FK1", seconds=10)
+@known("FN1", seconds=10)
 def test_a_call_that_times_out_does_not_fence_the_keys_of_the_one_before_it(tmp_path):
     """The library gives no name, so the two may be pieces of one pipeline."""
     with Cluster(tmp_path / "cluster", **SHAPE) as cluster:
@@ -60,7 +60,7 @@ def test_a_call_that_times_out_does_not_fence_the_keys_of_the_one_before_it(tmp_
         promised(Client((cluster.host, cluster.port)).ask("DEL earlier") == ":1", "a key was fenced with no doubt")
 
 
-@known("FK2", seconds=10)
+@known("FN2", seconds=10)
 def test_a_client_in_a_container_that_cancels_its_call_is_not_fenced(tmp_path):
     """Its reply is unread, so it closes with a reset."""
     script = """
