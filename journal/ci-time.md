@@ -28,3 +28,22 @@ The first stage is bound by CPU, so what is left to gain is in compiling less. T
 ## The longest files first
 
 With the tests of 0.5.0, the real processes took 404 s on 11 workers, though their times add up to 2,356 s, and the fault suite 295 s on 22, for 4,082 s. The longest files came last in the alphabet. `tests/conftest.py` now starts them first.
+
+## Unity builds, stored releases and one pool
+
+A cold run of 0.5.0 took 1,828 s, and everybody waited for it.
+
+| Change | Gain by itself | Cost |
+|---|---|---|
+| Ten files of a folder compile together | The program and all tests take 52 CPU minutes. Single files took about 8 s each, which for the 900 that there are would be about 120; that was estimated from a part of a build, and not run to its end | 43 private names were renamed. One changed file rebuilds ten |
+| Stored clusters, archives and exports in place of builds of 0.3.0 and 0.4.0 | One build of an old release in place of two | Nothing rolls from those two any more, so the changelog sends their users through 0.5.0. One test, of `verify` beside a running 0.3.0, is left to the simulator. The test of stray characters now opens stored data, where it rolled a live cluster |
+| The open bugs' tests on real processes leave CI | Up to five minutes | They run only with `make known-issues` |
+| One pool for real processes and faults | One idle tail in place of two | Its order is a list that needs upkeep |
+| The compiler's cache is shared between checkouts | A fresh clone of a commit that was built before compiles next to nothing | |
+
+Names in anonymous namespaces clash when files are joined. For `src/` we renamed them, after compiling each folder whole once, so that a later shift of the groups finds none.
+The 277 test files had far more, so each got a namespace of its own instead.
+
+**What went wrong.** `resp_test` crashed after the change. A test header had an alias with the name of a class in `src/`, and the joined files gave one class two layouts. The compiler says nothing of that.
+
+**clang-tidy is now the longest stage,** since it still parses each file alone. It has half of the cores.
