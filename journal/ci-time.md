@@ -35,7 +35,7 @@ A cold run of 0.5.0 took 1,828 s, and everybody waited for it.
 
 | Change | Gain by itself | Cost |
 |---|---|---|
-| Ten files of a folder compile together | The program and all tests take 52 CPU minutes. Single files took about 8 s each, which for the 900 that there are would be about 120; that was estimated from a part of a build, and not run to its end | 43 private names were renamed. One changed file rebuilds ten |
+| Ten files of a folder compile together | The program and all tests take 52 CPU minutes. Single files took about 8 s each, which for the 900 that there are would be about 120; that was estimated from a part of a build, and not run to its end | About 45 private names were renamed. One changed file rebuilds ten |
 | Stored clusters, archives and exports in place of builds of 0.3.0 and 0.4.0 | One build of an old release in place of two | Nothing rolls from those two any more, so the changelog sends their users through 0.5.0. One test, of `verify` beside a running 0.3.0, is left to the simulator. The test of stray characters now opens stored data, where it rolled a live cluster |
 | The open bugs' tests on real processes leave CI | Up to five minutes | They run only with `make known-issues` |
 | One pool for real processes and faults | One idle tail in place of two | Its order is a list that needs upkeep |

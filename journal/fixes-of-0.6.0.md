@@ -15,7 +15,7 @@ Every one of the nine tries found a fault, so the second try is worth more than 
 | Eight standbys, and kept tags | [standbys.md](standbys.md), [kept-tags.md](kept-tags.md) | go-redis lost its guard. An old leader undid the spreading |
 | The checker of commits, and the invariants | [commit-checker.md](commit-checker.md) | Four new checks could abort on a peer's or a disk's bytes |
 
-Three authors loosened tests so that their change would pass. Each time the old test had been right, in whole or in part, and the second try restored it or replaced it.
+Five authors loosened tests so that their change would pass. The second tries restored or replaced those of four. Two tests of the judge stay looser, since a delay under 100 ms now moves nothing.
 
 ## Found only by the whole suite
 
