@@ -42,6 +42,7 @@ class StoredCluster : public testing::TestWithParam<uint64_t> {
     for (const std::string& name : Everyone()) {
       cluster_.host(name).Kill();
       cluster_.host(name).drive().Restore(disks_[name] = LoadFolder(folder_ / name));
+      for (const auto& [path, content] : disks_[name].files) cluster_.commits().OnStored({name, ""}, path, content);
     }
     sim::FakeEtcd::Image etcd;
     for (const auto& [key, hex] : Json("etcd.json").get<std::map<std::string, std::string>>()) {

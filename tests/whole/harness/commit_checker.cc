@@ -7,7 +7,6 @@
 #include <span>
 
 #include "cluster/copies.h"
-#include "log/wal/segment.h"
 
 namespace tercet::whole {
 namespace {
@@ -30,7 +29,18 @@ CommitChecker::Name CommitChecker::NameOf(const Record& record) {
 void CommitChecker::OnDurable(const Site& site, uint64_t offset, std::string_view bytes) {
   const auto stamp = bytes.size() < kDiskSectorBytes ? std::nullopt : StampOf(bytes.data(), offset);
   if (!stamp || stamp->starts_chunk == 0) return;  // It is not a write to the log.
-  RecordSink note = [&](Location, const Record& record) {
+  RecordSink note = NoteCopiesAt(site);
+  std::ignore = SegmentScanner(stamp->segment, offset + bytes.size(), offset).Scan(bytes, note);
+}
+
+void CommitChecker::OnStored(const Site& site, const std::string& path, std::string_view content) {
+  RecordSink note = NoteCopiesAt(site);
+  if (const auto segment = SegmentNamed(path.substr(path.find('/') + 1)))
+    std::ignore = ScanSegment(*segment, Bytes(nullptr, content), note);
+}
+
+RecordSink CommitChecker::NoteCopiesAt(const Site& site) {
+  return [this, site](Location, const Record& record) {
     Copies& copies = copies_[NameOf(record)];
     if (!copies.first) copies.first = site;
     copies.two_machines |= copies.first->machine != site.machine;
@@ -39,7 +49,6 @@ void CommitChecker::OnDurable(const Site& site, uint64_t offset, std::string_vie
       shards_[record.shard()][record.epoch()].opening = Decode<Opening>(record.body()).value();
     return true;
   };
-  std::ignore = SegmentScanner(stamp->segment, offset + bytes.size(), offset).Scan(bytes, note);
 }
 
 void CommitChecker::OnCommit(std::string_view bytes) {

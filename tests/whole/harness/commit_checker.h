@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "log/wal/lineage.h"
+#include "log/wal/segment.h"
 
 namespace tercet::whole {
 
@@ -26,6 +27,8 @@ class CommitChecker {
 
   // A write to a file has become durable.
   void OnDurable(const Site& site, uint64_t offset, std::string_view bytes);
+  // A file that a disk has from before the simulation.
+  void OnStored(const Site& site, const std::string& path, std::string_view content);
   void OnCommit(std::string_view record);
 
   // For a test that breaks an assumption of the promises: it puts every disk back, or gives a node the wrong zone.
@@ -48,6 +51,7 @@ class CommitChecker {
 
   static void Abort(const std::string& breach);
   static Name NameOf(const Record& record);
+  RecordSink NoteCopiesAt(const Site& site);
   void CheckCopies(const Record& record, const Opening& opening);
   void CheckTail(ShardId shard, const Opening& opening);
   void CheckSuccession(ShardId shard, const EpochLog& earlier, const EpochLog& later);

@@ -26,11 +26,12 @@ class LaggingSource : public testing::TestWithParam<uint32_t>, protected TwoSite
   Tool& Follow(std::optional<Tool>& tool) {
     return tool.emplace(target).Restore({{"", true}, restore::Stage::kFollowing});
   }
-  // Gives the keys that took it.
+  // Gives the keys that took it. It asks the owners, since a new client may spend its second on any dead node.
   std::vector<std::string> Write(const std::string& value) {
     std::vector<std::string> keys;
     for (ShardId shard = 0; shard < kShards; ++shard) {
-      if (Client(source).Insist(Set(source.TagIn(shard), value), 1s).error.empty()) keys.push_back(source.TagIn(shard));
+      const std::string key = source.TagIn(shard);
+      if (Client(source).Insist(Set(key, value), 1s, source.OwnerOf(key)).error.empty()) keys.push_back(key);
     }
     return keys;
   }
