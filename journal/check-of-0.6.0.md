@@ -1,0 +1,78 @@
+# The independent check of 0.6.0
+
+A model that had written none of 0.6.0 recorded what clients sent and got back while nodes failed under load, and checked each record against the promises.
+The recorder and the checker share no code with Tercet, and are not in this repository. All runs were on one machine of 32 cores, whose load was 39 to 190 from other work, so they say nothing of speed.
+
+**Result.** No run lost an acknowledged write or gave a wrong answer, and no log has a "broken invariant". Three runs of this release failed a check all the same, and are [explained below](#the-runs-that-failed).
+
+## Runs
+
+Unless a row says otherwise, a cluster had 16 shards, three write nodes, two merge nodes, three backups, three controllers, three etcd members and four gateways. Memtables were 2 MiB, and `hand_off_after` was 2 s.
+Up to three faults overlapped: kills, freezes, cut and lossy links, wiped, old and damaged disks, power cuts, lost zones, salvages, resizes, and crashes and reloads of gateways. After each round the cluster had 120 s to be healthy. At the end every key was read back.
+
+| Run | Commit | Seed | What is special | Requests | Verdict |
+|---|---|---|---|---|---|
+| 1 | 03d9acce | 61 | Every fault, for 240 s | 1,989,357 | Held |
+| 2 | 03d9acce | 62 | 1,024 shards, three zones, reads at each node, five faults at a time | 1,049,724 | **Not healthy in 120 s** |
+| 3 | 0.5.0 | 62 | As run 2, to compare | 1,547,886 | Not healthy in 120 s, one round later |
+| 4 | 03d9acce | 62 | As run 2, with the default `hand_off_after` of 30 s | 2,004,590 | Held |
+| 5 | 03d9acce | 63 | TLS, users, an archive, and switches to sites of 4 and 64 shards | 1,338,209 | Held. A salvage left a hole of 13 s in the archive |
+| 6 | 03d9acce | 65 | Disks of 400 MB that lose unsynced writes and fill up, reboots, a gateway's deadline of 1 s | 1,946,962 | **etcd ended by itself** |
+| 7 | 03d9acce | 65 | As run 6, with the rig mended | 1,489,264 | Held |
+| 8 | 03d9acce | 67 | Such disks, users, nine full disks and six power cuts | 1,160,618 | Held |
+| 9 | 03d9acce | 66 | Orderly changes only. Then the record was falsified in 20 ways | 691,090 | Held, and the checker objected to all 20 |
+| 10 | 0.5.0 to 03d9acce | 64 | An upgrade, with 64 shards | 1,554,762 | Held |
+| 11 | 0.5.0 to a166cc32 | 68 | An upgrade, with 256 shards and users | 3,144,879 | **Not healthy in 120 s; a walk repeated keys** |
+| 12 | 0.5.0 to 0b87264f | 68 | As run 11, with the default `hand_off_after` | 2,130,750 | Held |
+FINAL
+
+An upgrade had nine write nodes in three zones, an archive and a standby, and followed the changelog under load: the standby first, then controllers, nodes and gateways, each paced by `/ready` and `status --wait`, then `tercet upgrade` and a lease.
+Network faults and freezes came when five write nodes were new, and faults of any kind after the upgrade. The standby then took over with `promote --take-over`, and had the same rows as its source.
+The steps themselves gave clients no error but fences after their own hang-ups.
+
+## What was checked
+
+| Promise | Verdict |
+|---|---|
+| An acknowledged write stays. A refused one never shows, and an uncertain one shows once or never | Held |
+| Owners' reads are linearizable, transactions are atomic, a watch holds, and a scan across shards is one snapshot | Held |
+| Backups show only written values, never go backward, and are at most 2 s stale | Held |
+| Versions, counters and expiry follow their rules through merges, failovers and resizes | Held, with right wall clocks |
+| One connection's writes keep their order, and none passes a refused one | Held. For fences, see below |
+| Orderly changes and the upgrade give no error | Held |
+| A snapshot is one instant, an archived second is right to 2 s, and a restore equals the export | Held |
+| A switch, and a take-over that the source confirms, keep every write | Held |
+| The cluster recovers with no operator | Held, but for the lag in runs 2 and 11 |
+
+## The runs that failed
+
+**A backup fell behind, in runs 2 and 11.** With three zones and two merge nodes, one backup has every shard. With `hand_off_after=2s` and hundreds of shards, it did not keep up with the new files on this machine, where syncs took about 10 ms.
+Every shard served, but status stayed unhealthy, and in run 2 it counted 24 shards as down to one copy. The backup gained ground once the load stopped. 0.5.0 does the same in run 3, and the code that copies has not changed.
+Runs 4 and 12 have a lighter load of hand-offs, so they don't make these two pass. Nobody tried them on a quiet machine, or found which step limits the backup. Status says "at 0 B/s" of such a backup, which reads as if it were stuck.
+
+**etcd ended by itself in run 6.** That was the rig's fault. It started each etcd member with another boot clock, so `local start` did not recognise the running ones and emptied their folders.
+
+**A walk repeated keys in run 11.** It spanned a reload of its gateway, which [may repeat keys](../docs/commands.md). The checker allows for reloads, but the new script had not told it of them.
+
+## Fences
+
+The checker's rule for fences dates from 0.5.0, and excuses any fence of a sender that has lost a connection. So two stricter rules were added, and applied to every record but those of runs 3 and 9.
+
+- **No write passes a fenced one of its connection and slot.** Gateways of 0.5.0 broke this 45 times in the upgrades, often inside one burst, which shows that the rule can object.
+  The new gateway met an objection three times, in runs 6, 7 and 8. Those writes were sent 0.1, 8 and 1.4 ms before the recorder noted the refusal, which it may have read from its socket by then. The record can't tell that from a fault, so they are open, and likely harmless.
+- **A fence needs a lost connection of its sender that used the slot in its last 12 s.** That held but for 11 refusals in run 12, where a fence covered writes up to 14 s older than the lost call.
+  The gateway had been reloaded in between, and `WrittenKeys::Import` makes all remembered keys young again. It errs on the safe side, but goes beyond the "5 to 10 s" of the manual.
+
+## What was adapted
+
+No check was weakened. A script for the upgrade and the take-over was added, as were the two rules above. From run 7 on, etcd keeps the machine's boot clock. From run 12 on, the upgrade notes its reloads.
+The second rule first went by tags, and objected to keys that shared a slot with a fenced one. It now goes by slots.
+
+## What was not covered
+
+- Wrong or stepped wall clocks, and so eras, slews and the wait for a time daemon.
+- A take-over by the end of a lease or with `--switched-off`, an accepted loss, and an archive in S3.
+- Stock libraries and their repeats, `versioned-only`, the refusal of named libraries, proxies, and a gateway with a new folder.
+- Whether a slow node is relieved in time and a sound one left alone, and replacing every node by an empty one.
+- Going back to 0.5.0, and an upgrade with TLS. No upgrade ran on the last commit.
+- Failed syncs, imports, what a purge erases, security, bounds on memory, and more than one machine.
