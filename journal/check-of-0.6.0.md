@@ -3,7 +3,7 @@
 A model that had written none of 0.6.0 recorded what clients sent and got back while nodes failed under load, and checked each record against the promises.
 The recorder and the checker share no code with Tercet, and are not in this repository. All runs were on one machine of 32 cores, whose load was 39 to 190 from other work, so they say nothing of speed.
 
-**Result.** No run lost an acknowledged write or gave a wrong answer, and no log has a "broken invariant". Three runs of this release failed a check all the same, and are [explained below](#the-runs-that-failed).
+**Result.** No run lost an acknowledged write or gave a wrong answer, and no log has a "broken invariant". Four runs of this release failed a check all the same, and are [explained below](#the-runs-that-failed).
 
 ## Runs
 
@@ -24,7 +24,8 @@ Up to three faults overlapped: kills, freezes, cut and lossy links, wiped, old a
 | 10 | 0.5.0 to 03d9acce | 64 | An upgrade, with 64 shards | 1,554,762 | Held |
 | 11 | 0.5.0 to a166cc32 | 68 | An upgrade, with 256 shards and users | 3,144,879 | **Not healthy in 120 s; a walk repeated keys** |
 | 12 | 0.5.0 to 0b87264f | 68 | As run 11, with the default `hand_off_after` | 2,130,750 | Held |
-FINAL
+| 13 | 50cc9704 | 71 | Every fault, with such disks and reboots | 1,592,840 | Held |
+| 14 | 50cc9704 | 72 | TLS, users, three zones, an archive, and take-overs by sites of 8 and 16 shards | 870,289 | **Five errors with no fault.** A power cut left a [hole](#a-hole-after-a-power-cut) |
 
 An upgrade had nine write nodes in three zones, an archive and a standby, and followed the changelog under load: the standby first, then controllers, nodes and gateways, each paced by `/ready` and `status --wait`, then `tercet upgrade` and a lease.
 Network faults and freezes came when five write nodes were new, and faults of any kind after the upgrade. The standby then took over with `promote --take-over`, and had the same rows as its source.
@@ -39,7 +40,7 @@ The steps themselves gave clients no error but fences after their own hang-ups.
 | Backups show only written values, never go backward, and are at most 2 s stale | Held |
 | Versions, counters and expiry follow their rules through merges, failovers and resizes | Held, with right wall clocks |
 | One connection's writes keep their order, and none passes a refused one | Held. For fences, see below |
-| Orderly changes and the upgrade give no error | Held |
+| Orderly changes and the upgrade give no error | Held, but for fences |
 | A snapshot is one instant, an archived second is right to 2 s, and a restore equals the export | Held |
 | A switch, and a take-over that the source confirms, keep every write | Held |
 | The cluster recovers with no operator | Held, but for the lag in runs 2 and 11 |
@@ -54,18 +55,26 @@ Runs 4 and 12 have a lighter load of hand-offs, so they don't make these two pas
 
 **A walk repeated keys in run 11.** It spanned a reload of its gateway, which [may repeat keys](../docs/commands.md). The checker allows for reloads, but the new script had not told it of them.
 
+**Five errors with no fault in run 14.** Each was a command behind a fenced write of a client that had hung up. The checker excuses fences by errors that end in "it was not sent", and the new "it is behind a fenced write" goes on after those words.
+With that mended, the same record passes. The mending also demands that such writes never show. The other runs allowed them either outcome, and their records were gone by then.
+
+## A hole after a power cut
+
+In run 14 every node of the source was down for 35 s. The archive got a hole of 39 s, "since its time was unknown or has leapt, or its epoch fell". The hole in run 5 had the like cause in the log.
+The manual names a hole for a stop of over five minutes, a salvage, or a time in doubt, and no log there spoke of doubt. No promise excludes it, and the standby had every row afterwards. The cause was not found, and 0.5.0 was not tried.
+
 ## Fences
 
 The checker's rule for fences dates from 0.5.0, and excuses any fence of a sender that has lost a connection. So two stricter rules were added, and applied to every record but those of runs 3 and 9.
 
 - **No write passes a fenced one of its connection and slot.** Gateways of 0.5.0 broke this 45 times in the upgrades, often inside one burst, which shows that the rule can object.
   The new gateway met an objection three times, in runs 6, 7 and 8. Those writes were sent 0.1, 8 and 1.4 ms before the recorder noted the refusal, which it may have read from its socket by then. The record can't tell that from a fault, so they are open, and likely harmless.
-- **A fence needs a lost connection of its sender that used the slot in its last 12 s.** That held but for 11 refusals in run 12, where a fence covered writes up to 14 s older than the lost call.
-  The gateway had been reloaded in between, and `WrittenKeys::Import` makes all remembered keys young again. It errs on the safe side, but goes beyond the "5 to 10 s" of the manual.
+- **A fence needs a lost connection of its sender that used the slot in its last 12 s.** That held but for 2 refusals in run 14 and 11 in run 12, where a fence covered writes 11.5 to 14 s older than the lost call.
+  In run 12 the gateway had been reloaded in between, and `WrittenKeys::Import` makes all remembered keys young again. Run 14 had no reload then. Both err on the safe side, but go beyond the "5 to 10 s" of the manual.
 
 ## What was adapted
 
-No check was weakened. A script for the upgrade and the take-over was added, as were the two rules above. From run 7 on, etcd keeps the machine's boot clock. From run 12 on, the upgrade notes its reloads.
+The excuse for fences was widened to their new error, for run 14 only. No other check was eased. A script for the upgrade and the take-over was added, as were the two rules above. From run 7 on, etcd keeps the machine's boot clock. From run 12 on, the upgrade notes its reloads.
 The second rule first went by tags, and objected to keys that shared a slot with a fenced one. It now goes by slots.
 
 ## What was not covered
