@@ -31,6 +31,7 @@ class KnownLog : public SalvageScript {
 };
 
 TEST_F(KnownLog, EveryMemberReturnsOnAnImageThatNoMarkShows) {
+  cluster.commits().ExcuseForks();
   OverwriteWithNoBystander();
   for (const std::string& name : members) cluster.host(name).drive().Restore(images.at(name));
   StartAll(cluster.Nodes());

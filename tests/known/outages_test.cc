@@ -38,6 +38,7 @@ class KnownOutage : public SalvageScript {
 };
 
 TEST_F(KnownOutage, EtcdAndTheControllersFolderReturnOnOneOldImage) {
+  cluster.commits().ExcuseForks();
   cluster.edit_flags = [](NodeOptions& options) {
     options.machine = "db" + std::to_string(options.name.back() - '0' + (options.role == Role::kBackup));
   };
