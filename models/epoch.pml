@@ -179,7 +179,7 @@ inline activateAlone(e) {
   }
 }
 
-/* ---- The candidate: src/log/recovery/candidate.cc and succession.cc ---- */
+/* ---- The candidate: src/log/epoch/candidate.cc and succession.cc ---- */
 
 #define PARENT(e) (IN(epoch[e].activated, 2) -> 2 : 1)
 #define HEARD(e, old) epoch[e].from[(old) - 1]

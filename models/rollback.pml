@@ -1,5 +1,5 @@
 /*
- * How a new owner finds the epochs that etcd has forgotten, as src/log/recovery/candidate.cc builds it. Safety only.
+ * How a new owner finds the epochs that etcd has forgotten, as src/log/epoch/candidate.cc builds it. Safety only.
  *
  * It leaves out the records, which epoch.pml covers, and so has room for three proposals after the first epoch. At any
  * time etcd may go back to the first. A step that never happens stands for a partition. One node may restart and find

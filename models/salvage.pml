@@ -1,5 +1,5 @@
 /*
- * A salvage that accepts a loss, beside an etcd that goes back, as src/control/shards/shards.cc and src/log/recovery/candidate.cc
+ * A salvage that accepts a loss, beside an etcd that goes back, as src/control/shards/shards.cc and src/log/epoch/candidate.cc
  * build it. Safety only.
  *
  * Every log has two members and no witness, so both must answer a seal, and a pair of nodes acts as one. rollback.pml

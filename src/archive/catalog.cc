@@ -25,7 +25,7 @@ std::vector<TimeSpan> Common(const std::vector<TimeSpan>& some, const std::vecto
 }
 
 // Its backup would have removed it, had it lived.
-bool CameTooLate(const Place& place, const Base& base, const std::vector<std::string>& marks) {
+bool CameTooLate(const Repository& place, const Base& base, const std::vector<std::string>& marks) {
   const std::string path = base.info.Path();
   if (!base.awaits_mark || std::ranges::binary_search(marks, path.substr(path.rfind('/') + 1))) return false;
   if (marks.empty() || path > BasesFolder(base.info.shard) + '/' + marks.back()) return false;
@@ -49,7 +49,7 @@ std::vector<BaseInfo> OneOfEachChain(std::span<const BaseInfo> bases, Which whic
 
 }  // namespace
 
-Result<std::map<uint64_t, Piece>> FindEnds(const Place& place, std::span<const BaseInfo> bases,
+Result<std::map<uint64_t, Piece>> FindEnds(const Repository& place, std::span<const BaseInfo> bases,
                                            std::vector<Error>& problems) {
   std::map<uint64_t, Piece> ends;
   if (bases.empty()) return ends;
@@ -74,7 +74,7 @@ Result<std::map<uint64_t, Piece>> FindEnds(const Place& place, std::span<const B
     return true;
   };
   const UnixMs from = std::ranges::min(bases, {}, &BaseInfo::log_from).log_from;
-  return place.WalkLog(from, Place::Order::kNewestFirst, visit).map([&] {
+  return place.WalkLog(from, Repository::Order::kNewestFirst, visit).map([&] {
     for (const BaseInfo& base : bases) {
       if (ends[base.chain.id].section.end.index < base.archived) ends.erase(base.chain.id);
     }
@@ -82,7 +82,7 @@ Result<std::map<uint64_t, Piece>> FindEnds(const Place& place, std::span<const B
   });
 }
 
-Result<Catalog> Catalog::Read(const Place& place) {
+Result<Catalog> Catalog::Read(const Repository& place) {
   const size_t count = place.label().shard_count;
   Catalog catalog;
   catalog.bases_.resize(count);
@@ -101,7 +101,7 @@ Result<Catalog> Catalog::Read(const Place& place) {
   return catalog;
 }
 
-Result<> Catalog::ReadBases(const Place& place, ShardId shard, std::vector<Error>& problems) {
+Result<> Catalog::ReadBases(const Repository& place, ShardId shard, std::vector<Error>& problems) {
   const auto marks = place.List(MarkOf(BasesFolder(shard)));
   const auto paths = marks.and_then([&](const auto&) { return place.ListBases(shard); });
   if (!paths) return Fail(paths.error());
@@ -145,7 +145,7 @@ void Catalog::NoteEndsOfSucceededChains() {
   }
 }
 
-Result<> Catalog::FindOpenEnds(const Place& place) {
+Result<> Catalog::FindOpenEnds(const Repository& place) {
   // They are read before the log, since they are written after it.
   const auto receipts = place.ReadReceipts();
   if (!receipts) return Fail(receipts.error());
@@ -184,7 +184,7 @@ Result<> Catalog::FindOpenEnds(const Place& place) {
   return {};
 }
 
-void Catalog::NoteMissingBases(const Place& place, ShardId shard) {
+void Catalog::NoteMissingBases(const Repository& place, ShardId shard) {
   LogIndex reached = 0;
   for (const BaseInfo& base : bases_[shard]) reached = std::max(reached, ends_[base.chain.id].index);
   for (const std::string& path : missing_bases_[shard]) {

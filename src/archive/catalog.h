@@ -3,20 +3,20 @@
 #include <map>
 
 #include "archive/eras.h"
-#include "archive/place.h"
+#include "archive/repository.h"
 
 namespace tercet::archive {
 
 // The section that goes furthest in each of these bases' chains, by the chain's id, and in the other chains that it met
 // on the way. A base's chain is left out if the log does not reach the base, and may be if the chain before it has gone
 // on past it. Objects that it had to pass over are added to `problems`.
-Result<std::map<uint64_t, Piece>> FindEnds(const Place& place, std::span<const BaseInfo> bases,
+Result<std::map<uint64_t, Piece>> FindEnds(const Repository& place, std::span<const BaseInfo> bases,
                                            std::vector<Error>& problems);
 
 // What a place holds, by its bases and the end of its log. It does not look at what lies between them.
 class Catalog {
  public:
-  static Result<Catalog> Read(const Place& place);
+  static Result<Catalog> Read(const Repository& place);
 
   // Oldest first.
   const std::vector<BaseInfo>& bases(ShardId shard) const { return bases_[shard]; }
@@ -60,14 +60,14 @@ class Catalog {
     LogIndex index = 0;
   };
 
-  Result<> ReadBases(const Place& place, ShardId shard, std::vector<Error>& problems);
+  Result<> ReadBases(const Repository& place, ShardId shard, std::vector<Error>& problems);
   End EndOf(const BaseInfo& base) const;
   void NoteFurthest(const Section& section);
   void Extend(uint64_t chain, const End& end);
   void NoteEndsOfSucceededChains();
   // Those of the others. If the log does not reach a chain's last base, earlier ones may still be of use.
-  Result<> FindOpenEnds(const Place& place);
-  void NoteMissingBases(const Place& place, ShardId shard);
+  Result<> FindOpenEnds(const Repository& place);
+  void NoteMissingBases(const Repository& place, ShardId shard);
   void FindOfferedSeconds();
   // Within an era the time still falls by a few seconds, or by any amount if the cluster lacked features::kEras. These
   // three infer such a fall from the seconds alone.

@@ -61,14 +61,14 @@ std::string Ban::Path(ShardId shard) const {
 
 std::string BaseInfo::Path() const { return NameOf<3>(BasesFolder(shard), {version, archived, from}); }
 
-Fence Fence::Parse(std::string_view path) {
+PromotionFence PromotionFence::Parse(std::string_view path) {
   path.remove_prefix(std::min(path.size(), std::string_view(kFencePrefix).size()));
   if (const auto numbers = NumbersIn<2>(path)) return {(*numbers)[0], (*numbers)[1]};
   if (const auto numbers = NumbersIn<3>(path)) return {.standby = (*numbers)[0], .attempt = (*numbers)[2]};
   return {NumbersIn<1>(path).value_or(std::array<uint64_t, 1>())[0]};
 }
 
-std::string Fence::Path() const {
+std::string PromotionFence::Path() const {
   if (term) return kFencePrefix + NameOf<2>("", {standby, *term}).substr(1);
   return kFencePrefix + (attempt != 0 ? NameOf<3>("", {standby, 0, attempt}) : NameOf<1>("", {standby})).substr(1);
 }
@@ -76,7 +76,7 @@ std::string Fence::Path() const {
 uint64_t DigestOf(const std::vector<std::string>& fences) {
   uint64_t digest = 0;
   for (const std::string& path : fences) {
-    if (const Fence fence = Fence::Parse(path); !fence.term) digest += fence.standby | 1;
+    if (const PromotionFence fence = PromotionFence::Parse(path); !fence.term) digest += fence.standby | 1;
   }
   return digest;
 }

@@ -151,7 +151,7 @@ struct Snapshot {
 };
 
 // A standby's word that it replaces the archive's cluster. Only the name counts, so that damage can't lift one.
-struct Fence {
+struct PromotionFence {
   uint64_t standby = 0;  // Its cluster's id.
   // That of a planned switch rests on a demotion in this Restoration::term, and is void in later ones.
   std::optional<uint64_t> term;
@@ -159,7 +159,7 @@ struct Fence {
   uint64_t attempt = 0;
 
   // A name that makes no sense is the take-over of an unknown standby.
-  static Fence Parse(std::string_view path);
+  static PromotionFence Parse(std::string_view path);
   std::string Path() const;
   bool Binds(uint64_t present_term) const { return term.value_or(present_term) >= present_term; }
 };

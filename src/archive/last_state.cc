@@ -27,7 +27,7 @@ Ban BanFor(const std::vector<Base>& released, const Files& spared) {
 }
 
 // Returns Released::files_before.
-Result<uint64_t> Impose(const Place& place, ShardId shard, const Ban& ban) {
+Result<uint64_t> Impose(const Repository& place, ShardId shard, const Ban& ban) {
   const auto leaves = place.List(FilesFolder(shard));
   if (!leaves) return Fail(leaves.error());
   // Backups might not be allowed into a folder that the command makes.
@@ -40,7 +40,7 @@ Result<uint64_t> Impose(const Place& place, ShardId shard, const Ban& ban) {
   return done.map([&ban] { return ban.last + 1; });
 }
 
-Result<Released> Release(const Place& place, const Snapshot& snapshot, ShardId shard,
+Result<Released> Release(const Repository& place, const Snapshot& snapshot, ShardId shard,
                          const std::set<uint64_t>& wanted_runs, Files spared) {
   const Base& own = snapshot.shards[shard].base;
   const auto missing = place.ListMissing(BasesFolder(shard));
@@ -80,7 +80,8 @@ bool MayRelease(const Snapshot& snapshot) {
   return base.info.every_ms == 0 && base.awaits_mark;
 }
 
-Result<std::vector<Released>> ReleaseLastState(const Place& place, const std::string& id, const Snapshot& snapshot) {
+Result<std::vector<Released>> ReleaseLastState(const Repository& place, const std::string& id,
+                                               const Snapshot& snapshot) {
   const auto ids = place.ListSnapshots();
   if (!ids) return Fail(ids.error());
   std::set<uint64_t> wanted_runs;

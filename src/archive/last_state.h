@@ -7,7 +7,7 @@
 // them; a backup writes its base or snapshot, and only then looks for bans. At least one sees the other. A banned name
 // is never used again, so a request to delete it does no harm however late it comes.
 
-#include "archive/place.h"
+#include "archive/repository.h"
 
 namespace tercet::archive {
 
@@ -21,7 +21,8 @@ struct Released {
 
 // Removes the last bases, in the shards where nothing later than the snapshot `id` has one. Blocks, and may be
 // repeated. Requires: MayRelease(snapshot).
-Result<std::vector<Released>> ReleaseLastState(const Place& place, const std::string& id, const Snapshot& snapshot);
+Result<std::vector<Released>> ReleaseLastState(const Repository& place, const std::string& id,
+                                               const Snapshot& snapshot);
 // False if it has an archive's bases, or if its cluster may still have backups that know no bans.
 bool MayRelease(const Snapshot& snapshot);
 

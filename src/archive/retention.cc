@@ -13,8 +13,8 @@ namespace {
 
 // Removes those of the folder's paths that sort before `bound` and are not `needed`. That takes in what crashes left.
 template <class Needed>
-Result<> RemoveBefore(const Place& place, const std::string& folder, const std::string& bound, const Needed& needed,
-                      size_t most_at_once = 1) {
+Result<> RemoveBefore(const Repository& place, const std::string& folder, const std::string& bound,
+                      const Needed& needed, size_t most_at_once = 1) {
   const auto leaves = place.List(folder);
   if (!leaves) return Fail(leaves.error());
   const auto remove = [&](size_t i) {
@@ -29,7 +29,7 @@ bool Within(const TimeSpan& span, const LogName& name) { return span.first <= na
 class Sweeper {
  public:
   // It keeps the log from `log_from` on, needed or not. Without such a time, it looks into each log object instead.
-  Sweeper(const Place& place, std::optional<UnixMs> log_from)
+  Sweeper(const Repository& place, std::optional<UnixMs> log_from)
       : place_(place), shards_(place.label().shard_count), log_from_(log_from.value_or(UINT64_MAX)), timed_(log_from) {}
 
   void KeepSecond(const Catalog& catalog, RestorePoint second) {
@@ -199,7 +199,7 @@ class Sweeper {
   // after that snapshot.
   Result<> FindAbandonedChains() {
     if (released_log_.last == 0) return {};
-    return place_.WalkLog(released_log_.first, Place::Order::kOldestFirst,
+    return place_.WalkLog(released_log_.first, Repository::Order::kOldestFirst,
                           [this](const LogName& name, const auto& pieces) {
                             if (!Within(released_log_, name)) return false;
                             for (const Piece& piece : pieces.value_or(std::vector<Piece>())) {
@@ -230,7 +230,7 @@ class Sweeper {
           removed = place_.Remove(name.Path());
         return removed && Within(span, name);
       };
-      if (Result<> walked = place_.WalkLog(span.first, Place::Order::kOldestFirst, remove); !walked) return walked;
+      if (Result<> walked = place_.WalkLog(span.first, Repository::Order::kOldestFirst, remove); !walked) return walked;
       if (!removed) break;
     }
     return removed;
@@ -255,7 +255,7 @@ class Sweeper {
     return {};
   }
 
-  const Place& place_;
+  const Repository& place_;
   std::vector<Shard> shards_;
   std::mutex mutex_;  // Guards the rest while bases are swept side by side.
   UnixMs log_from_;
@@ -282,7 +282,7 @@ size_t ExpiredBases(std::span<const BaseInfo> bases, uint64_t keep_for_ms) {
   return oldest;
 }
 
-Result<> Sweep(const Place& place, uint64_t keep_for_ms, UnixMs now) {
+Result<> Sweep(const Repository& place, uint64_t keep_for_ms, UnixMs now) {
   const Result<Catalog> catalog = Catalog::Read(place);
   if (!catalog) return Fail(catalog.error());
   Sweeper sweeper(place, now - std::min(now, keep_for_ms));
@@ -295,13 +295,13 @@ Result<> Sweep(const Place& place, uint64_t keep_for_ms, UnixMs now) {
   });
 }
 
-Result<> DropSpareSnapshots(const Place& place, std::vector<TakenSnapshot> given) {
-  return place.SortSnapshots(std::move(given)).and_then([&](const Place::SnapshotIds& ids) {
+Result<> DropSpareSnapshots(const Repository& place, std::vector<TakenSnapshot> given) {
+  return place.SortSnapshots(std::move(given)).and_then([&](const Repository::SnapshotIds& ids) {
     return place.ForEach(ids.spare.size(), [&](size_t i) { return place.RemoveWithMark(SnapshotPath(ids.spare[i])); });
   });
 }
 
-Result<> NoteGiven(const Place& place, const TakenSnapshot& given) {
+Result<> NoteGiven(const Repository& place, const TakenSnapshot& given) {
   // No backup's request is under way for so many commands.
   constexpr size_t kMostNotes = 256;
   auto notes = place.List(MarkOf(kSnapshotsFolder));
@@ -315,7 +315,7 @@ Result<> NoteGiven(const Place& place, const TakenSnapshot& given) {
   return done;
 }
 
-Result<bool> DeleteSnapshot(const Place& place, const std::string& id) {
+Result<bool> DeleteSnapshot(const Repository& place, const std::string& id) {
   const Result<Snapshot> found = place.ReadSnapshotOrMark(id);
   const std::string path = SnapshotPath(id);
   if (!found && (!IsOfObject(found.error()) || (found.error().code == Code::kNotFound && place.Lacks(MarkOf(path)))))

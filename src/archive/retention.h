@@ -1,6 +1,6 @@
 #pragma once
 
-#include "archive/place.h"
+#include "archive/repository.h"
 
 namespace tercet::archive {
 
@@ -15,15 +15,16 @@ size_t ExpiredBases(std::span<const BaseInfo> bases, uint64_t keep_for_ms);
 //
 // `now` can only make it keep more: after the clocks are set back, a chain with no base yet has the earliest log.
 // If a snapshot can't be read, it spares what that needs, does the rest, and then fails.
-Result<> Sweep(const Place& place, uint64_t keep_for_ms, UnixMs now);
+Result<> Sweep(const Repository& place, uint64_t keep_for_ms, UnixMs now);
 
-// Deletes those that Place::SortSnapshots finds spare. A backup that was replaced during a command may have left one.
-Result<> DropSpareSnapshots(const Place& place, std::vector<TakenSnapshot> given = {});
+// Deletes those that Repository::SortSnapshots finds spare. A backup that was replaced during a command may have left
+// one.
+Result<> DropSpareSnapshots(const Repository& place, std::vector<TakenSnapshot> given = {});
 // For the command that was given the snapshot. From then on no reader takes another of that command, whenever it lands.
-Result<> NoteGiven(const Place& place, const TakenSnapshot& given);
+Result<> NoteGiven(const Repository& place, const TakenSnapshot& given);
 
 // Also frees what only it needed. It works on a damaged or missing snapshot too. Returns whether the place keeps bases
 // that were written only for it, since they are the last and can't be released.
-Result<bool> DeleteSnapshot(const Place& place, const std::string& id);
+Result<bool> DeleteSnapshot(const Repository& place, const std::string& id);
 
 }  // namespace tercet::archive

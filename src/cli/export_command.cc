@@ -41,7 +41,7 @@ Result<> ReadArchive(const ExportFlags& flags, const transfer::RowSink& sink) {
     selection.slots = {SlotOf(flags.prefix), SlotOf(flags.prefix)};
   const auto place = flags.from.OpenPatiently(PrintNotice);
   if (!place) return Fail(place.error());
-  return flags.moment.Find(**place, PrintNotice).and_then([&](const archive::Moment& moment) {
+  return flags.moment.Find(**place, PrintNotice).and_then([&](const archive::ArchivedState& moment) {
     return ReadArchivedRows(**place, moment, selection, ScratchFolder(flags), sink);
   });
 }

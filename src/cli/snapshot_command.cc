@@ -18,7 +18,7 @@ namespace tercet::cli {
 namespace {
 
 using archive::Catalog;
-using archive::Place;
+using archive::Repository;
 using Json = nlohmann::ordered_json;
 
 constexpr size_t kMostListedProblems = 10;
@@ -52,7 +52,7 @@ Result<> Verdict(uint64_t problems) {
   return Fail(Code::kCorrupt, fmt::format("the archive is not whole. Problems found: {}", problems));
 }
 
-Json Listing(const Place& place, const Catalog& catalog, const std::vector<std::string>& snapshots) {
+Json Listing(const Repository& place, const Catalog& catalog, const std::vector<std::string>& snapshots) {
   Json times = Json::array();
   for (const TimeSpan& span : catalog.Times())
     times.push_back({{"first", FormatTime(span.first)}, {"last", FormatTime(span.last)}});
@@ -70,7 +70,7 @@ void Print(const Json& listing) {
   for (const Json& id : listing["snapshots"]) fmt::print("Snapshot  {}\n", word(id));
 }
 
-Result<> List(const Place& place, const SnapshotFlags& flags) {
+Result<> List(const Repository& place, const SnapshotFlags& flags) {
   const Result<Catalog> catalog = Catalog::Read(place);
   if (!catalog) return Fail(catalog.error());
   const auto only = [&flags](const archive::Snapshot&) { return std::vector{flags.id}; };
@@ -84,7 +84,7 @@ Result<> List(const Place& place, const SnapshotFlags& flags) {
   return Verdict(catalog->problems().size());
 }
 
-Result<> Verify(const Place& place, const SnapshotFlags& flags) {
+Result<> Verify(const Repository& place, const SnapshotFlags& flags) {
   const auto amount = [](const archive::Verification& read) {
     return fmt::format("{} objects, {}", read.objects, FormatSize(static_cast<double>(read.bytes)));
   };
@@ -97,7 +97,7 @@ Result<> Verify(const Place& place, const SnapshotFlags& flags) {
   });
 }
 
-Result<> Delete(const Place& place, const SnapshotFlags& flags) {
+Result<> Delete(const Repository& place, const SnapshotFlags& flags) {
   return archive::DeleteSnapshot(place, flags.id).map([&](bool data_stays) {
     fmt::print("The snapshot {} is deleted.\n", flags.id);
     if (data_stays)
@@ -114,7 +114,7 @@ Command SnapshotCommand() {
   const auto from = [&flags](std::vector<Flag> more) {
     return flags->place.With(std::move(more), "--from", "The archive: a folder, or s3://BUCKET/PREFIX.", kRequired);
   };
-  const auto in_place = [&flags](Result<> (*run)(const Place&, const SnapshotFlags&)) {
+  const auto in_place = [&flags](Result<> (*run)(const Repository&, const SnapshotFlags&)) {
     return [flags, run] {
       return flags->place.OpenPatiently(PrintNotice).and_then([&](const auto& place) { return run(*place, *flags); });
     };

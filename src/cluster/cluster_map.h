@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/ailment.h"
+#include "cluster/health_fault.h"
 #include "cluster/owner_lease.h"
 #include "cluster/placement.h"
 #include "cluster/shared_settings.h"
@@ -23,7 +23,7 @@ struct NodeInfo {
   Address address;  // Clients, peers and HTTP share this one port.
   bool up = false;
   std::string zone;  // Empty: its machine is a zone by itself.
-  Ailment ailment = Ailment::kNone;
+  HealthFault health_fault = HealthFault::kNone;
   // It is not released from files of which it has the only copy in a second zone. False if it needs to be rid of them.
   bool keeps_last_copies = false;
 
@@ -48,11 +48,11 @@ enum class Assurance : uint8_t {
 
 // An epoch has served, and had committed its log up to `index`. The log never goes on from less, unless an operator
 // accepts the loss.
-struct Reached {
+struct CommitPoint {
   Epoch epoch;
   LogIndex index = 0;
 
-  friend auto operator<=>(const Reached&, const Reached&) = default;
+  friend auto operator<=>(const CommitPoint&, const CommitPoint&) = default;
 };
 
 // An epoch that a controller has recorded but not yet made active. Its owner carries it out.
@@ -64,7 +64,7 @@ struct Proposal {
   // party of the active epoch, so nobody else could tell the owner to seal it.
   std::optional<Placement> unsettled;
   Assurance assurance = Assurance::kNone;
-  Reached reached;  // The furthest that the controllers have heard of. It may rise while the proposal stands.
+  CommitPoint reached;  // The furthest that the controllers have heard of. It may rise while the proposal stands.
 
   friend bool operator==(const Proposal&, const Proposal&) = default;
 };

@@ -6,7 +6,7 @@
 #include <map>
 #include <utility>
 
-#include "cluster/enactment.h"
+#include "cluster/epoch_announcement.h"
 #include "cluster/features.h"
 #include "cluster/lease_keeper.h"
 #include "cluster/map_step.h"
@@ -62,7 +62,9 @@ class ControlLink::Impl {
       if (update.term == reporter_.term()) map_.leader = from.node;
       OnUpdate(update);
     }));
-    peers_.On<Enactment>(life_.Bind([this](const Process&, const Enactment& enactment) { OnEnactment(enactment); }));
+    peers_.On<EpochAnnouncement>(life_.Bind([this](const Process&, const EpochAnnouncement& epoch_announcement) {
+      OnEpochAnnouncement(epoch_announcement);
+    }));
     peers_.OnSuspicion(life_.Bind([this](NodeId node, bool) {
       if (std::ranges::binary_search(watched_, node)) reporter_.Hurry();
     }));
@@ -148,10 +150,10 @@ class ControlLink::Impl {
     if (!telling_since_) telling_since_ = tell_at_ = now;
     if (own_news_.empty() || now < tell_at_) return;
     tell_at_ = now + std::min<Duration>(now - *telling_since_, kLongestTellingGap);
-    Enactment enactment{options_.self};
-    enactment.owner.up = true;
-    for (const auto& [shard, placement] : own_news_) enactment.epochs.push_back({shard, placement});
-    for (const auto& [id, node] : map_.nodes) peers_.Send(id, enactment);
+    EpochAnnouncement epoch_announcement{options_.self};
+    epoch_announcement.owner.up = true;
+    for (const auto& [shard, placement] : own_news_) epoch_announcement.epochs.push_back({shard, placement});
+    for (const auto& [id, node] : map_.nodes) peers_.Send(id, epoch_announcement);
   }
 
   void NoteOwnNews(const std::vector<ShardId>& changed) {
@@ -163,9 +165,9 @@ class ControlLink::Impl {
     }
   }
 
-  void OnEnactment(const Enactment& enactment) {
+  void OnEpochAnnouncement(const EpochAnnouncement& epoch_announcement) {
     if (!reporter_.Leaderless()) return;
-    std::vector<ShardId> changed = Enact(enactment, map_);
+    std::vector<ShardId> changed = Enact(epoch_announcement, map_);
     if (changed.empty()) return;
     runtime_.Count("link.enacted", changed.size());
     // No leader's steps follow from this map, so the next one sends its own whole.

@@ -25,7 +25,7 @@ inline constexpr Feature kMeasuredTime{3};
 inline constexpr Feature kOwnerLease{3};
 
 // Nodes store how far their peers have synced their logs.
-inline constexpr Feature kSyncedMarks{3};
+inline constexpr Feature kSyncWatermarks{3};
 
 // Each sync of the log leaves a second trace on the disk.
 inline constexpr Feature kLogEndMarks{3};

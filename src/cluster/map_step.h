@@ -28,7 +28,7 @@ struct MapStep {
     std::vector<NodeId> former_nodes;  // Unused.
     std::optional<Placement> unsettled;
     Assurance assurance = Assurance::kNone;
-    Reached reached;
+    CommitPoint reached;
   };
 
   std::optional<MapVersion> base;  // Empty: the step is a whole map.

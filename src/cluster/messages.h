@@ -145,7 +145,7 @@ struct Allegiance {
   uint64_t term = 0;  // Of the leader that answered last.
 };
 
-// From a controller that does not lead. See control::Canvass.
+// From a controller that does not lead. See control::Reachability poll.
 struct AskAllegiance {
   static constexpr std::string_view kName = "control.ask_allegiance";
   using Reply = Allegiance;

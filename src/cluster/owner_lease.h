@@ -15,7 +15,7 @@
 namespace tercet {
 
 // For each shard, the highest epoch number that a salvage has given up. They only ever rise.
-struct SalvageMarks {
+struct EpochFloors {
   std::vector<uint64_t> by_shard;  // Ends with the last that is not zero.
 
   uint64_t Of(ShardId shard) const { return shard < by_shard.size() ? by_shard[shard] : 0; }
@@ -24,7 +24,7 @@ struct SalvageMarks {
     by_shard.resize(std::max<size_t>(by_shard.size(), shard + 1));
     by_shard[shard] = number;
   }
-  void Merge(const SalvageMarks& other) {
+  void Merge(const EpochFloors& other) {
     for (ShardId shard = 0; shard < other.by_shard.size(); ++shard) Raise(shard, other.by_shard[shard]);
   }
   // Names this state of them. Zero if there are none.
@@ -37,7 +37,7 @@ struct SalvageMarks {
 // A controller's renewal. It never covers an epoch that the controller's marks give up.
 struct LeaseGrant {
   uint64_t stamp = 0;  // Of those marks.
-  SalvageMarks marks;  // Left out if the node has said that it has them.
+  EpochFloors marks;   // Left out if the node has said that it has them.
 };
 
 // When a node asked, by both of its clocks.
@@ -54,7 +54,7 @@ struct AskedAt {
 struct OwnerLease {
   bool binds = false;  // Only write nodes need one, and only from version 3 on.
   std::optional<AskedAt> renewed;
-  SalvageMarks marks;
+  EpochFloors marks;
   // It has run out, or would before a new write had committed. This reads no clock, and safety does not rest on it.
   bool ending = false;
 

@@ -106,9 +106,9 @@ struct Vitals {
 
 inline constexpr uint64_t kHungAfterUs = 2'000'000;
 
-inline Ailment DiskAilment(const Vitals& vitals) {
-  if (vitals.disk_wait_us > kHungAfterUs) return Ailment::kHungDisk;
-  return vitals.disk_error.empty() ? Ailment::kNone : Ailment::kFailingDisk;
+inline HealthFault DiskHealthFault(const Vitals& vitals) {
+  if (vitals.disk_wait_us > kHungAfterUs) return HealthFault::kHungDisk;
+  return vitals.disk_error.empty() ? HealthFault::kNone : HealthFault::kFailingDisk;
 }
 
 // Totals are since the process started.

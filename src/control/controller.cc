@@ -11,9 +11,9 @@
 #include "cluster/features.h"
 #include "cluster/map_step.h"
 #include "cluster/relay.h"
+#include "control/control_leader.h"
 #include "control/handover.h"
-#include "control/leader.h"
-#include "control/nodes/canvass.h"
+#include "control/nodes/reachability_poll.h"
 #include "control/state/election.h"
 #include "control/state/first_release_guard.h"
 #include "control/status/page.h"
@@ -29,7 +29,7 @@ constexpr Duration kReloadDelay = 100ms;
 // After records that can't be read, which another controller may be new enough for.
 constexpr Duration kAbstainFor = 5s;
 
-// The process: its port, its place in the election, and a Leader for as long as it is elected.
+// The process: its port, its place in the election, and a ControlLeader for as long as it is elected.
 class Service : public Controller {
  public:
   Service(Runtime& runtime, std::unique_ptr<Registry> registry, ControllerOptions options)
@@ -43,16 +43,16 @@ class Service : public Controller {
                          .versions = options_.build.versions,
                          .hears_twins = true}),
         watch_(runtime, peers_, *registry_, options_.build, Given(options_.settings), keyring_),
-        canvass_(runtime, peers_, *registry_),
-        lessor_(runtime, peers_, memory_),
-        legacy_(runtime, *registry_),
+        reachability_poll_(runtime, peers_, *registry_),
+        lease_granter_(runtime, peers_, memory_),
+        inherited_epochs_(runtime, *registry_),
         guard_(runtime, peers_, [this] { runtime_.Post(term_.Bind([this] { OnFirstRelease(); })); }),
         http_(runtime, [this](std::string_view path) { return Get(path); }),
         election_(runtime, *registry_, options_.advertise.value_or(options_.listen),
                   {.elected = [this](const Registry::Expect& key) { Load(key); },
                    .deposed = [this] { Retire(); },
                    .audience = [this] { return Audience(); },
-                   .deserted = [this](uint64_t term) { return canvass_.Deserted(term); },
+                   .deserted = [this](uint64_t term) { return reachability_poll_.Deserted(term); },
                    .eligible = [this] { return memory_.verdict(); }}),
         handover_(runtime, peers_, watch_, options_, leader_, election_) {
     // The cluster id is left unset, so that a node of another cluster gets far enough to be told so.
@@ -63,12 +63,12 @@ class Service : public Controller {
     peers_.Serve<CheckIn>([this](const Process&, const CheckIn& check_in, Responder<CheckIn> respond) {
       watch_.NoteControllers(check_in.controllers);
       memory_.HearNode(check_in.cluster_id, check_in.settings);
-      if (check_in.leaderless || check_in.lost_leader) Plead(check_in.node, Canvass::Plea::kUnanswered);
+      if (check_in.leaderless || check_in.lost_leader) Plead(check_in.node, ReachabilityPoll::Plea::kUnanswered);
       if (leader_) return leader_->OnCheckIn(check_in, std::move(respond));
       respond(CheckInReply{.redirect = Elsewhere()});
     });
     peers_.On<OutOfReach>([this](const Process&, const OutOfReach& message) {
-      for (const NodeInfo& node : message.nodes) Plead(node, Canvass::Plea::kUndialled);
+      for (const NodeInfo& node : message.nodes) Plead(node, ReachabilityPoll::Plea::kUndialled);
     });
     peers_.Serve<AskEntry>([this](const Process& from, const AskEntry& ask, Responder<AskEntry> respond) {
       respond(leader_ ? leader_->OnAskEntry(from.node, ask)
@@ -100,7 +100,7 @@ class Service : public Controller {
                                  .http = [this](std::unique_ptr<Stream> stream) { http_.Accept(std::move(stream)); }});
     if (!door) return Fail(door.error());
     door_ = std::move(*door);
-    return memory_.Open().map([this] { lessor_.Open(); });
+    return memory_.Open().map([this] { lease_granter_.Open(); });
   }
 
   bool leading() const override { return leader_ != nullptr; }
@@ -131,9 +131,9 @@ class Service : public Controller {
   }
 
   void Load(const Registry::Expect& election_key) {
-    canvass_.Stop();
+    reachability_poll_.Stop();
     elected_ = true;
-    if (!election_.resumed()) legacy_.Forfeit();
+    if (!election_.resumed()) inherited_epochs_.Forfeit();
     registry_->List(std::string(kStatePrefix), term_.Bind([this, election_key](const auto& items) {
       if (items) {
         Lead(election_key, *items);
@@ -171,11 +171,11 @@ class Service : public Controller {
     metadata_store_ = std::make_unique<MetadataStore>(runtime_, *registry_, election_key, items, [this] {
       election_.StepDown("etcd no longer has its election key");
     });
-    leader_ = std::make_unique<Leader>(runtime_, peers_, options_, memory_, watch_, lessor_, *metadata_store_, *records,
-                                       election_);
-    if (!records->cluster) return legacy_.Forfeit();
-    legacy_.Claim(election_key, *records,
-                  term_.Bind([this](const std::vector<OwnEpoch>& epochs) { leader_->Inherit(epochs); }));
+    leader_ = std::make_unique<ControlLeader>(runtime_, peers_, options_, memory_, watch_, lease_granter_,
+                                              *metadata_store_, *records, election_);
+    if (!records->cluster) return inherited_epochs_.Forfeit();
+    inherited_epochs_.Claim(election_key, *records,
+                            term_.Bind([this](const std::vector<OwnEpoch>& epochs) { leader_->Inherit(epochs); }));
   }
 
   void OnFirstRelease() {
@@ -235,7 +235,7 @@ class Service : public Controller {
     elected_ = false;
     term_.Reset();
     guard_.EndTerm();
-    if (leader_ && leader_->acting()) legacy_.Leave(leader_->OwnEpochs(), election_.renewed_at());
+    if (leader_ && leader_->acting()) inherited_epochs_.Leave(leader_->OwnEpochs(), election_.renewed_at());
     leader_.reset();
     metadata_store_.reset();
     for (auto& answer : std::exchange(await_status_, {})) answer(NoStatus());
@@ -244,16 +244,16 @@ class Service : public Controller {
   Redirect Elsewhere() const { return elected_ ? Redirect{.why = "it is reading etcd"} : election_.redirect(); }
 
   Redirect ForOperators(Redirect redirect) const {
-    if (const std::string leases = lessor_.Countdown(); !leases.empty()) redirect.why += ". " + leases;
+    if (const std::string leases = lease_granter_.Countdown(); !leases.empty()) redirect.why += ". " + leases;
     return redirect;
   }
 
-  void Plead(const NodeInfo& node, Canvass::Plea plea) {
-    if (!elected_) canvass_.Plead(node, plea);
+  void Plead(const NodeInfo& node, ReachabilityPoll::Plea plea) {
+    if (!elected_) reachability_poll_.Plead(node, plea);
   }
 
   size_t Audience() const {
-    if (!elected_) return canvass_.reached();
+    if (!elected_) return reachability_poll_.reached();
     return leader_ ? leader_->audience() : std::numeric_limits<size_t>::max();
   }
 
@@ -279,7 +279,7 @@ class Service : public Controller {
   // The next controller may be replaced once this one can lead, and its folder has what the others' have.
   HttpResponse Ready() {
     const std::optional<ClusterRecord>& cluster = memory_.cluster();
-    const bool kept = !cluster || !features::kOwnerLease.In(cluster->version) || lessor_.stored();
+    const bool kept = !cluster || !features::kOwnerLease.In(cluster->version) || lease_granter_.stored();
     ready_ = ready_ || (kept && (leader_ || election_.following()));
     if (ready_) return {.body = "ok\n"};
     if (!kept) return {.status = 503, .body = "no leader has filled its folder yet. Is it in the nodes' --control?\n"};
@@ -319,9 +319,9 @@ class Service : public Controller {
   ClusterMemory memory_;
   Peers peers_;
   ControlWatch watch_;
-  Canvass canvass_;
-  Lessor lessor_;
-  Legacy legacy_;
+  ReachabilityPoll reachability_poll_;
+  LeaseGranter lease_granter_;
+  InheritedEpochs inherited_epochs_;
   FirstReleaseGuard guard_;
   HttpServer http_;
   std::list<Callback<HttpResponse>> await_status_;
@@ -329,7 +329,7 @@ class Service : public Controller {
   bool elected_ = false;
   bool ready_ = false;
   std::unique_ptr<MetadataStore> metadata_store_;
-  std::unique_ptr<Leader> leader_;
+  std::unique_ptr<ControlLeader> leader_;
   Election election_;
   Handover handover_;
   Lifetime term_;

@@ -17,7 +17,7 @@ constexpr Duration kAbstainAfterHandover = 10s;
 }  // namespace
 
 Handover::Handover(Runtime& runtime, Peers& peers, const ControlWatch& watch, const ControllerOptions& options,
-                   const std::unique_ptr<Leader>& leader, Election& election)
+                   const std::unique_ptr<ControlLeader>& leader, Election& election)
     : runtime_(runtime),
       peers_(peers),
       watch_(watch),
@@ -52,7 +52,7 @@ void Handover::Tick() {
   if (runtime_.Now() - calm_at_ < patience_) return;
   AskAddress ask;
   for (const auto& [id, node] : leader_->roster().nodes()) {
-    if (leader_->fleet().Of(id).available()) ask.nodes.push_back(node.info().address);
+    if (leader_->model().Of(id).available()) ask.nodes.push_back(node.info().address);
   }
   for (const Address& controller : watch_.Running(build_)) {
     peers_.Call(peers_.Alias(controller), ask, kHandoverTick, life_.Bind([this](const Result<Address>& other) {
@@ -67,7 +67,7 @@ bool Handover::Exposed() const {
   const std::vector<Shard>& shards = leader_->shards().all();
   const auto on_two = [](const Shard& shard) { return shard.record.active && shard.record.active->OnTwoMachines(); };
   const auto steady = [this](const Shard& shard) {
-    const auto up = [this](const Process& member) { return leader_->fleet().Of(member.node).available(); };
+    const auto up = [this](const Process& member) { return leader_->model().Of(member.node).available(); };
     return leader_->shards().ReadinessOf(shard.record.shard) != Readiness::kChanging &&
            std::ranges::all_of(shard.record.active->members, up);
   };

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "control/leader.h"
+#include "control/control_leader.h"
 #include "control/state/election.h"
 
 namespace tercet::control {
@@ -22,7 +22,7 @@ class Handover {
  public:
   // `leader` is null while this controller does not lead.
   Handover(Runtime& runtime, Peers& peers, const ControlWatch& watch, const ControllerOptions& options,
-           const std::unique_ptr<Leader>& leader, Election& election);
+           const std::unique_ptr<ControlLeader>& leader, Election& election);
 
  private:
   void Tick();
@@ -36,7 +36,7 @@ class Handover {
   const ControlWatch& watch_;
   const Address address_;
   const Build build_;
-  const std::unique_ptr<Leader>& leader_;
+  const std::unique_ptr<ControlLeader>& leader_;
   Election& election_;
   Duration patience_;
   Instant calm_at_;  // When it was last not exposed.

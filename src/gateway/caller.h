@@ -7,7 +7,7 @@
 
 #include "resp/commands/command_table.h"
 #include "resp/connection/context.h"
-#include "resp/link/chart.h"
+#include "resp/link/slot_table.h"
 
 namespace tercet::gateway {
 
@@ -32,13 +32,13 @@ class Caller {
   virtual resp::Client& client() = 0;
   virtual const Address& dialled() const = 0;
   // It has no shards until a node has given it to some client's link.
-  virtual const resp::Chart& chart() const = 0;
+  virtual const resp::SlotTable& slot_table() const = 0;
   // False while its questions wait for it to read earlier replies.
   virtual bool takes_replies() const = 0;
   // Makes the client anonymous.
   virtual void LogOut() = 0;
 
-  // The next two are only for an errand.
+  // The next two are only for a local task.
 
   // Has a node check the arguments of AUTH, and sets `permit`. The result is empty, or the error to give the client,
   // whose permit is then as it was.
@@ -49,15 +49,16 @@ class Caller {
 
 // The work of a command that needs the cluster. It begins once the connection's earlier commands have their replies,
 // and later ones wait until it has given its own. It lives until then, or until the client goes.
-using Errand = Callback<Callback<resp::Reply>>;
+using LocalTask = Callback<Callback<resp::Reply>>;
 
 // Answers the commands that name no key, other than MULTI, EXEC and DISCARD. There is one for each thread.
 class LocalCommands {
  public:
   virtual ~LocalCommands() = default;
 
-  // The arity is right, and the client may run it. `args` last only for this call, and `caller` as long as the errand.
-  virtual std::variant<resp::Reply, Errand> Run(const resp::Command& command, resp::Args args, Caller& caller) = 0;
+  // The arity is right, and the client may run it. `args` last only for this call, and `caller` as long as the local
+  // task.
+  virtual std::variant<resp::Reply, LocalTask> Run(const resp::Command& command, resp::Args args, Caller& caller) = 0;
 };
 
 }  // namespace tercet::gateway

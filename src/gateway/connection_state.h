@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/ids.h"
-#include "gateway/remains.h"
+#include "gateway/quarantine/remains.h"
 #include "runtime/network.h"
 
 namespace tercet::gateway {

@@ -9,8 +9,8 @@
 #include "gateway/routing_table.h"
 #include "gateway/shared.h"
 #include "resp/link/messages.h"
+#include "resp/protocol/admission_queue.h"
 #include "resp/protocol/bounds.h"
-#include "resp/protocol/door.h"
 #include "resp/protocol/parser.h"
 #include "runtime/schedule.h"
 
@@ -42,7 +42,7 @@ class Switchboard {
   virtual bool OnReply(Link& link, const link::Header& header, std::string_view body, const Bytes& input) = 0;
   // None of its requests will be answered.
   virtual void OnLost(Link& link) = 0;
-  // A link has opened or failed, or the chart has changed.
+  // A link has opened or failed, or the slot table has changed.
   virtual void OnNews() = 0;
 
   // Has the session's Step called later in this turn of the loop.
@@ -51,7 +51,7 @@ class Switchboard {
   virtual void WakeSoon(SessionId session) = 0;
   // The same in a few milliseconds, or after the next news.
   virtual void LookAgain(SessionId session) = 0;
-  // The same for one that waits for the cluster. The chart is fetched often meanwhile.
+  // The same for one that waits for the cluster. The slot table is fetched often meanwhile.
   virtual void WakeLater(SessionId session) = 0;
 };
 
@@ -77,7 +77,7 @@ struct Context {
   uint64_t next_number = 1;  // For a write.
   Bytes settled;             // An encoded Settled, for all the thread's senders.
   uint64_t settled_version = 0;
-  uint64_t news = 0;  // How often a link or the chart has changed.
+  uint64_t news = 0;  // How often a link or the slot table has changed.
   size_t under_way = 0;
   struct Dials {
     size_t under_way = 0;
@@ -91,7 +91,7 @@ struct Context {
 
   // An overload is waited out until it has lasted for the deadline. The limit on each command's wait must be shorter,
   // since the memory for requests holds only seconds of them, and the age of the rest is unknown.
-  resp::Door door{runtime, options.deadline / 5, options.deadline};
+  resp::AdmissionQueue door{runtime, options.deadline / 5, options.deadline};
   // The budget for sending again what nodes have refused as too much.
   WaitLimit retries{options.deadline};
   const Bytes overdue = Bytes::Copy(resp::kOverdue);

@@ -12,7 +12,7 @@ using resp::Args;
 using resp::Command;
 using resp::Group;
 using resp::Protocol;
-using Sort = Order::Sort;
+using Sort = PendingRequest::Sort;
 
 constexpr std::string_view kMulti = "*1\r\n$5\r\nMULTI\r\n";
 constexpr std::string_view kExec = "*1\r\n$4\r\nEXEC\r\n";
@@ -33,32 +33,32 @@ void HashKeys(const Command& command, Args args, std::vector<KeyHash>& hashes) {
 
 }  // namespace
 
-Dispatcher::Dispatcher(Context& context, SessionId session, Accounts& accounts, LocalCommands& local,
+Dispatcher::Dispatcher(Context& context, SessionId session, LinkPools& link_pools, LocalCommands& local,
                        const ConnectionState& state, const Stream& stream)
     : Intake(client_, context.runtime, context.recorder, context.request_bytes),
       context_(context),
       session_(session),
-      accounts_(accounts),
+      link_pools_(link_pools),
       local_(local),
       client_{.id = state.id, .address = stream.remote(), .card = &card_},
       dialled_(state.dialled),
       from_afar_(state.from_afar),
-      account_(state.login.empty() ? accounts.anonymous() : accounts.Resume(state.login)),
-      router_(context, session, client_, account_),
-      orders_(context, session, router_),
-      trail_(context, session, state, stream, client_, orders_, [this] { return Begun(); }) {
-  orders_.on_given_up = [this](Slot slot, const Bytes& error) {
+      link_pool_(state.login.empty() ? link_pools.anonymous() : link_pools.Resume(state.login)),
+      router_(context, session, client_, link_pool_),
+      requests_(context, session, router_),
+      connection_tracker_(context, session, state, stream, client_, requests_, [this] { return Begun(); }) {
+  requests_.on_given_up = [this](Slot slot, const Bytes& error) {
     if (slot == link::kNoSlot) return;
     // A barred write is never in doubt.
     const bool doubt = error.view().starts_with("-UNCERTAIN");
     const Bytes cause = doubt ? ErrorReply(Outage("the slot's owner can't commit writes")) : error;
-    bars_.Raise(slot, cause.view(), orders_.taken());
+    bars_.Raise(slot, cause.view(), requests_.taken());
   };
   Import(state);
   NoteWhatACrashWouldTake();
   card_.Enrol(context.shared.activity.roster, client_, dialled_);
   card_.Inherit(state.login.size() == 2 ? std::optional(state.login[0]) : std::nullopt,
-                state.remains.opened_ns != 0 ? context.now - trail_.opened_at() : Duration());
+                state.remains.opened_ns != 0 ? context.now - connection_tracker_.opened_at() : Duration());
 }
 
 void Dispatcher::Import(const ConnectionState& state) {
@@ -84,16 +84,16 @@ void Dispatcher::Import(const ConnectionState& state) {
   input_ = nullptr;
   if (state.transaction_spoilt) Skip({});
   replaying_ = false;
-  client_.permit = account_->permit();
+  client_.permit = link_pool_->permit();
 }
 
 ConnectionState Dispatcher::Export() {
-  trail_.ForgetIfRested({.answered = true, .consumed = true});
+  connection_tracker_.ForgetIfRested({.answered = true, .consumed = true});
   std::vector<ConnectionState::Watched> watches;
   for (const auto& [key, id] : watched().keys()) watches.push_back({key, id});
   return {.id = client_.id,
           .dialled = dialled_,
-          .login = account_->login(),
+          .login = link_pool_->login(),
           .resp3 = client_.protocol == Protocol::kResp3,
           .from_backup = client_.read_mode.from_backup,
           .local = client_.read_mode.local_since.has_value(),
@@ -106,7 +106,7 @@ ConnectionState Dispatcher::Export() {
           .from_afar = from_afar_,
           .bars = bars_.Export(),
           .watched = std::move(watches),
-          .remains = trail_.Export()};
+          .remains = connection_tracker_.Export()};
 }
 
 Unfinished Dispatcher::Begun() const {
@@ -115,15 +115,15 @@ Unfinished Dispatcher::Begun() const {
   return begun;
 }
 
-void Dispatcher::FollowAccount() {
-  if (logging_out_ || client_.permit == account_->permit()) return;
-  client_.permit = account_->permit();
+void Dispatcher::FollowLinkPool() {
+  if (logging_out_ || client_.permit == link_pool_->permit()) return;
+  client_.permit = link_pool_->permit();
   if (client_.permit) card_.Show(client_);
 }
 
 bool Dispatcher::AwaitsLogin() {
-  FollowAccount();
-  if (account_->standing() != Account::Standing::kUnchecked || account_->hopeless()) return false;
+  FollowLinkPool();
+  if (link_pool_->standing() != LinkPool::Standing::kUnchecked || link_pool_->hopeless()) return false;
   if (!unchecked_since_) unchecked_since_ = context_.now;
   if (Overdue(*unchecked_since_)) return false;
   context_.switchboard.WakeLater(session_);
@@ -131,25 +131,25 @@ bool Dispatcher::AwaitsLogin() {
 }
 
 bool Dispatcher::Dispatch(Args args, std::string_view text, const Bytes& input) {
-  if (account_->standing() == Account::Standing::kUnchecked) {
+  if (link_pool_->standing() == LinkPool::Standing::kUnchecked) {
     Skip(args);
-    BarEverySlot(account_->error());
-    SendError(account_->error());
-  } else if (from_afar_ && accounts_.anonymous()->permit()) {
+    BarEverySlot(link_pool_->error());
+    SendError(link_pool_->error());
+  } else if (from_afar_ && link_pools_.anonymous()->permit()) {
     Skip(args);
     SendError(kOpenCluster);
-  } else if (IsClosed(*account_)) {
+  } else if (IsClosed(*link_pool_)) {
     client_.quit = true;
     SendError(kOpenUser);
   } else {
     if (named_ != client_.permit && client_.permit) {
       named_ = client_.permit;
-      if (trail_.SetUser(named_->user())) gate_.OnOtherSender();
+      if (connection_tracker_.SetUser(named_->user())) quarantine_check_.OnOtherSender();
     }
     const Command* command = resp::FindCommand(args[0]);
-    verdict_ = Gate::Verdict::kRun;
+    verdict_ = QuarantineCheck::Verdict::kRun;
     if (command != nullptr && command->Takes(args.size())) Judge(*command, args);
-    if (verdict_ == Gate::Verdict::kWait) return false;
+    if (verdict_ == QuarantineCheck::Verdict::kWait) return false;
     text_ = text;
     input_ = &input;
     const uint64_t writes = context_.writes;
@@ -165,44 +165,44 @@ inline void Dispatcher::Judge(const Command& command, Args args) {
     if (write_.transaction || write_.changed.size() > kMostKeys) write_ = {};
     write_.changed.clear();
     if (!resp::IsHarmlessToRepeat(command, args)) HashKeys(command, args, write_.changed);
-    if (gate_.open()) return;
+    if (quarantine_check_.open()) return;
     write_.slot = SlotOf(args[1]);
-    verdict_ = gate_.Judge(write_);
+    verdict_ = quarantine_check_.Judge(write_);
   } else if (command.verb == resp::Verb::kExec && in_transaction()) {
     write_ = {watched_slot().value_or(queued_slot_), true, queued_writes_, Begun().watched};
     // A check-and-set that is run again may write other keys, but it watches the same.
     if (write_.guarded()) write_.changed.insert(write_.changed.end(), write_.watched.begin(), write_.watched.end());
-    verdict_ = gate_.Judge(write_);
+    verdict_ = quarantine_check_.Judge(write_);
   }
 }
 
 void Dispatcher::TurnAway(Slot slot, bool writes) {
-  gate_.OnTurnedAway(write_, verdict_);
-  if (verdict_ == Gate::Verdict::kAbort) {
+  quarantine_check_.OnTurnedAway(write_, verdict_);
+  if (verdict_ == QuarantineCheck::Verdict::kAbort) {
     resp::Reply reply(client_.protocol);
     reply.NullArray();
     return Send(std::move(reply));
   }
   fenced_at_ = context_.now;
   // A fence refuses again and again, so a bar that lingered would shut the slot's other keys out as long.
-  if (writes) bars_.Raise(slot, kBehindFence, orders_.taken() + 1, {});
-  SendError(Gate::ErrorOf(verdict_));
+  if (writes) bars_.Raise(slot, kBehindFence, requests_.taken() + 1, {});
+  SendError(QuarantineCheck::ErrorOf(verdict_));
 }
 
 bool Dispatcher::HasOutlastedFence() const {
-  return context_.now - fenced_at_ >= Fences::kLength && bars_.latest_error().starts_with(kBehindFence);
+  return context_.now - fenced_at_ >= SenderQuarantine::kLength && bars_.latest_error().starts_with(kBehindFence);
 }
 
 void Dispatcher::BarEverySlot(std::string_view error) {
-  bars_.Raise(BarredSlots::kEverySlot, ErrorReply(error).view(), orders_.taken() + 1);
+  bars_.Raise(BarredSlots::kEverySlot, ErrorReply(error).view(), requests_.taken() + 1);
 }
 
 void Dispatcher::Send(resp::Reply reply) {
-  if (!replaying_) orders_.AddReply(Bytes(reply.Flatten()));
+  if (!replaying_) requests_.AddReply(Bytes(reply.Flatten()));
 }
 
 void Dispatcher::SendQueued() {
-  if (!replaying_) orders_.AddReply(Bytes(nullptr, "+QUEUED\r\n"));
+  if (!replaying_) requests_.AddReply(Bytes(nullptr, "+QUEUED\r\n"));
 }
 
 uint8_t Dispatcher::Flags(bool writes, Protocol protocol) const {
@@ -214,25 +214,28 @@ uint8_t Dispatcher::Flags(bool writes, Protocol protocol) const {
 
 void Dispatcher::Submit(Bytes text, Slot slot, Sort sort, bool writes) {
   ++(writes ? context_.writes : context_.reads);
-  if (verdict_ != Gate::Verdict::kRun) return TurnAway(slot, writes);
-  if (writes) trail_.Learn(Trail::Knowledge::kHasWritten);
-  if (const Bytes* error = writes && !bars_.empty() ? bars_.Refuse(slot, orders_.taken() + 1, context_.now) : nullptr) {
+  if (verdict_ != QuarantineCheck::Verdict::kRun) return TurnAway(slot, writes);
+  if (writes) connection_tracker_.Learn(ConnectionTracker::Knowledge::kHasWritten);
+  if (const Bytes* error =
+          writes && !bars_.empty() ? bars_.Refuse(slot, requests_.taken() + 1, context_.now) : nullptr) {
     context_.runtime.Count("gateway.write_barred");
-    return orders_.AddReply(*error);
+    return requests_.AddReply(*error);
   }
   if (overdue()) {
     // Such refusals come often, and a bar that lingered after each would leave no time for service.
-    if (writes) bars_.Raise(slot, resp::kOverdue, orders_.taken() + 1, {});
-    return orders_.AddReply(context_.overdue);
+    if (writes) bars_.Raise(slot, resp::kOverdue, requests_.taken() + 1, {});
+    return requests_.AddReply(context_.overdue);
   }
   // Its read must wait for an owner's word, which this user may not ask for itself.
   if (!writes && client_.backups_only() && router_.doubts().contains(slot)) Probe(slot, [](const Bytes&) {});
   if (writes) {
-    for (const KeyHash key : write_.changed) orders_.written().OnTaken(orders_.taken(), slot, key);
+    for (const KeyHash key : write_.changed) requests_.written().OnTaken(requests_.taken(), slot, key);
   }
-  orders_.Add(std::move(text), slot, sort, Flags(writes, client_.protocol));
+  requests_.Add(std::move(text), slot, sort, Flags(writes, client_.protocol));
   const bool versioned = sort == Sort::kWrite && !write_.guarded();
-  orders_.ExpectNil(versioned ? Order::Nil::kStale : sort == Sort::kRead ? Order::Nil::kAbsent : Order::Nil::kOther);
+  requests_.ExpectNil(versioned             ? PendingRequest::Nil::kStale
+                      : sort == Sort::kRead ? PendingRequest::Nil::kAbsent
+                                            : PendingRequest::Nil::kOther);
 }
 
 void Dispatcher::RunOnKeys(const Command& command, Args /*args*/, Slot slot) {
@@ -244,14 +247,14 @@ void Dispatcher::RunOnKeys(const Command& command, Args /*args*/, Slot slot) {
 void Dispatcher::RunScan(const Command& command, Args args) {
   const bool keyless = command.keys == resp::Keys::kNone;
   if (const std::optional<Slot> slot = keyless ? std::nullopt : resp::SlotOfScan(command.verb, args)) {
-    return Submit(orders_.Keep(text_, *input_), *slot, Sort::kScan, false);
+    return Submit(requests_.Keep(text_, *input_), *slot, Sort::kScan, false);
   }
   // These run one at a time, and each that has waited behind a failed one would wait out the same outage again.
-  if (const Bytes* error = bars_.Find(link::kNoSlot, context_.now)) return orders_.AddReply(*error);
+  if (const Bytes* error = bars_.Find(link::kNoSlot, context_.now)) return requests_.AddReply(*error);
   if (keyless) return RunKeyless(command, args);
-  if (overdue()) return orders_.AddReply(context_.overdue);
-  Bytes text = orders_.Keep(text_, *input_);
-  errand_ = [this, text = std::move(text)](Callback<resp::Reply> done) {
+  if (overdue()) return requests_.AddReply(context_.overdue);
+  Bytes text = requests_.Keep(text_, *input_);
+  local_task_ = [this, text = std::move(text)](Callback<resp::Reply> done) {
     auto answer = [this, done = std::move(done)](const Bytes& encoded) mutable {
       resp::Reply reply(client_.protocol);
       reply.Encoded(encoded);
@@ -263,10 +266,10 @@ void Dispatcher::RunScan(const Command& command, Args args) {
 }
 
 void Dispatcher::RunKeyless(const Command& command, Args args) {
-  std::variant<resp::Reply, Errand> outcome = local_.Run(command, args, *this);
-  if (client_.quit && card_.killed()) orders_.Spare();
+  std::variant<resp::Reply, LocalTask> outcome = local_.Run(command, args, *this);
+  if (client_.quit && card_.killed()) requests_.Spare();
   if (auto* reply = std::get_if<resp::Reply>(&outcome)) return Send(std::move(*reply));
-  errand_ = std::move(std::get<Errand>(outcome));
+  local_task_ = std::move(std::get<LocalTask>(outcome));
   context_.switchboard.Wake(session_);
 }
 
@@ -296,13 +299,13 @@ std::optional<std::string> Dispatcher::Enqueue(const Command& command, Args args
 }
 
 void Dispatcher::RunTransaction(std::optional<Slot> slot, bool writes) {
-  if (transaction_.empty() && verdict_ != Gate::Verdict::kRun) return TurnAway(link::kNoSlot, false);
-  if (transaction_.empty()) return orders_.AddReply(Bytes(nullptr, "*0\r\n"));
+  if (transaction_.empty() && verdict_ != QuarantineCheck::Verdict::kRun) return TurnAway(link::kNoSlot, false);
+  if (transaction_.empty()) return requests_.AddReply(Bytes(nullptr, "*0\r\n"));
   Bytes text(std::move(transaction_.append(kExec)));
   ClearTransaction();
-  if (!watched().empty() && verdict_ <= Gate::Verdict::kAbort) {
+  if (!watched().empty() && verdict_ <= QuarantineCheck::Verdict::kAbort) {
     // Though it may never run, a repeat of it would lack the watch.
-    for (const KeyHash key : write_.changed) orders_.written().Add(write_.slot, key);
+    for (const KeyHash key : write_.changed) requests_.written().Add(write_.slot, key);
   }
   Submit(std::move(text), slot.value_or(link::kNoSlot), Sort::kTransaction, writes);
 }
@@ -312,15 +315,15 @@ void Dispatcher::RunWatch(Slot slot, uint64_t id) {
   Bytes text(std::move(transaction_.append(kExec)));
   ClearTransaction();
   ++context_.reads;
-  if (const Bytes* error = bars_.Refuse(slot, orders_.taken() + 1, context_.now)) {
+  if (const Bytes* error = bars_.Refuse(slot, requests_.taken() + 1, context_.now)) {
     watched().OnFailed(id, {});
-    return orders_.AddReply(*error);
+    return requests_.AddReply(*error);
   }
   auto relay = [this, id](Bytes reply) {
     return reply.view().starts_with('-') && watched().OnFailed(id, reply.view().substr(1)) ? std::move(reply) : Bytes();
   };
-  orders_.Add(std::move(text), slot, Sort::kWrite, Flags(true, client_.protocol),
-              std::make_unique<Order::Question>(Order::Question{.relay = relay}));
+  requests_.Add(std::move(text), slot, Sort::kWrite, Flags(true, client_.protocol),
+                std::make_unique<PendingRequest::Question>(PendingRequest::Question{.relay = relay}));
 }
 
 void Dispatcher::ClearTransaction() {
@@ -333,41 +336,41 @@ void Dispatcher::ClearTransaction() {
 
 void Dispatcher::LogOut() {
   logging_out_ = true;
-  client_.permit = accounts_.anonymous()->permit();
+  client_.permit = link_pools_.anonymous()->permit();
 }
 
 void Dispatcher::LogIn(std::vector<std::string> login, Callback<std::optional<std::string>> done) {
   // No node has such a password, and this one stands for them all.
   for (std::string& word : login) word.resize(std::min(word.size(), kLongestLogin + 1));
   const std::string group = client_.address.host + (login_failed_ ? " again" : "");
-  application_ = {accounts_.Apply(std::move(login), group), context_.now, std::move(done)};
+  application_ = {link_pools_.Apply(std::move(login), group), context_.now, std::move(done)};
   context_.switchboard.Wake(session_);
 }
 
 void Dispatcher::CheckApplication() {
-  const Account* account = application_->account.get();
+  const LinkPool* link_pool = application_->link_pool.get();
   std::optional<std::string> error;
-  if (IsClosed(*account)) {
+  if (IsClosed(*link_pool)) {
     error = kOpenUser;
-  } else if (account->permit() && accounts_.IsOneTooMany(application_->account)) {
+  } else if (link_pool->permit() && link_pools_.IsOneTooMany(application_->link_pool)) {
     error = "OVERLOADED this user is logged in with 256 different passwords at this gateway; give one of those";
-  } else if (account->standing() == Account::Standing::kAccepted) {
-    const Doubts doubts = account == account_.get() ? Doubts::kSettled : SettleDoubts(probed_for_login_);
+  } else if (link_pool->standing() == LinkPool::Standing::kAccepted) {
+    const Doubts doubts = link_pool == link_pool_.get() ? Doubts::kSettled : SettleDoubts(probed_for_login_);
     if (doubts == Doubts::kProbing) return;
     if (doubts == Doubts::kLeft) {
       error = Outage("a write of this connection is still uncertain, so its login can't change; open another");
     } else {
-      account_ = application_->account;
-      client_.permit = account->permit();
+      link_pool_ = application_->link_pool;
+      client_.permit = link_pool->permit();
     }
-  } else if (account->hopeless() || Overdue(application_->since)) {
-    error = account->error();
+  } else if (link_pool->hopeless() || Overdue(application_->since)) {
+    error = link_pool->error();
   } else {
     return context_.switchboard.WakeLater(session_);
   }
   login_failed_ = error.has_value();
   std::exchange(application_, std::nullopt)->done(std::move(error));
-  accounts_.GiveTurns();
+  link_pools_.GiveTurns();
 }
 
 void Dispatcher::Ask(Question question, Callback<Bytes> done) {
@@ -380,14 +383,14 @@ void Dispatcher::Ask(Question question, Callback<Bytes> done) {
     slot = resp::IsOnKeys(*command) ? SlotOf(args[1]) : resp::SlotOfScan(command->verb, args);
   }
   if (!slot) return AskAcross(std::move(text), flags, {question.node, question.shard, std::move(done)});
-  orders_.Add(std::move(text), *slot, Sort::kScan, flags,
-              std::make_unique<Order::Question>(Order::Question{.done = std::move(done)}));
+  requests_.Add(std::move(text), *slot, Sort::kScan, flags,
+                std::make_unique<PendingRequest::Question>(PendingRequest::Question{.done = std::move(done)}));
 }
 
-void Dispatcher::AskAcross(Bytes text, uint8_t flags, Order::Question question) {
+void Dispatcher::AskAcross(Bytes text, uint8_t flags, PendingRequest::Question question) {
   if (router_.doubts().empty()) {
-    return orders_.Add(std::move(text), link::kNoSlot, Sort::kScan, flags,
-                       std::make_unique<Order::Question>(std::move(question)));
+    return requests_.Add(std::move(text), link::kNoSlot, Sort::kScan, flags,
+                         std::make_unique<PendingRequest::Question>(std::move(question)));
   }
   ProbeDoubts([this, text = std::move(text), flags, question = std::move(question)](Bytes error) mutable {
     error.empty() ? AskAcross(std::move(text), flags, std::move(question)) : question.done(std::move(error));
@@ -416,7 +419,8 @@ void Dispatcher::Probe(Slot slot, Callback<Bytes> done) {
     if (!reply.view().starts_with('-')) router_.doubts().erase(slot);
     done(std::move(reply));
   };
-  orders_.Add({}, slot, Sort::kRead, 0, std::make_unique<Order::Question>(Order::Question{.done = std::move(probed)}));
+  requests_.Add({}, slot, Sort::kRead, 0,
+                std::make_unique<PendingRequest::Question>(PendingRequest::Question{.done = std::move(probed)}));
 }
 
 bool Dispatcher::MayLeave() {
@@ -447,37 +451,37 @@ Dispatcher::Doubts Dispatcher::SettleDoubts(bool& probed) {
 
 void Dispatcher::Advance(Stream* output, bool news) {
   NoteWhatACrashWouldTake();
-  orders_.Advance(output, news);
-  meter().OnReplies(orders_.replies_given());
-  if (application_ && orders_.empty()) CheckApplication();
-  if (errand_stage_ == Stage::kDone) {
-    errand_ = nullptr;
-    errand_stage_ = Stage::kWaiting;
+  requests_.Advance(output, news);
+  meter().OnReplies(requests_.replies_given());
+  if (application_ && requests_.empty()) CheckApplication();
+  if (local_task_stage_ == Stage::kDone) {
+    local_task_ = nullptr;
+    local_task_stage_ = Stage::kWaiting;
   }
-  if (!orders_.empty()) return;
-  if (logging_out_ && output != nullptr && account_ != accounts_.anonymous()) {
+  if (!requests_.empty()) return;
+  if (logging_out_ && output != nullptr && link_pool_ != link_pools_.anonymous()) {
     const Doubts doubts = SettleDoubts(probed_for_login_);
     if (doubts == Doubts::kProbing) return;
     client_.quit |= doubts == Doubts::kLeft;
   }
-  if (std::exchange(logging_out_, false)) account_ = accounts_.anonymous();
-  if (!errand_ || std::exchange(errand_stage_, Stage::kRunning) != Stage::kWaiting) return;
-  errand_([this](resp::Reply reply) {
-    errand_stage_ = Stage::kDone;
+  if (std::exchange(logging_out_, false)) link_pool_ = link_pools_.anonymous();
+  if (!local_task_ || std::exchange(local_task_stage_, Stage::kRunning) != Stage::kWaiting) return;
+  local_task_([this](resp::Reply reply) {
+    local_task_stage_ = Stage::kDone;
     const Bytes encoded(reply.Flatten());
-    orders_.AddReply(encoded);
-    if (encoded.view().starts_with("-CLUSTERDOWN")) bars_.Raise(link::kNoSlot, encoded.view(), orders_.taken(), {});
-    meter().Place(orders_.taken());
+    requests_.AddReply(encoded);
+    if (encoded.view().starts_with("-CLUSTERDOWN")) bars_.Raise(link::kNoSlot, encoded.view(), requests_.taken(), {});
+    meter().Place(requests_.taken());
   });
 }
 
 void Dispatcher::Abandon() {
   application_.reset();
-  errand_ = nullptr;
-  meter().Place(orders_.taken());
+  local_task_ = nullptr;
+  meter().Place(requests_.taken());
   card_.Withdraw();
   ClearTransaction();
-  orders_.Abandon();
+  requests_.Abandon();
 }
 
 }  // namespace tercet::gateway

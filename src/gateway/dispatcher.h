@@ -3,38 +3,42 @@
 #include <memory>
 #include <string>
 
-#include "gateway/accounts.h"
 #include "gateway/barred_slots.h"
 #include "gateway/caller.h"
 #include "gateway/connection_state.h"
-#include "gateway/gate.h"
-#include "gateway/open_transaction.h"
-#include "gateway/orders.h"
+#include "gateway/link_pools.h"
+#include "gateway/quarantine/open_transaction.h"
+#include "gateway/quarantine_check.h"
+#include "gateway/request_queue.h"
 #include "resp/commands/intake.h"
 
 namespace tercet::gateway {
 
-// Turns each of a client's commands at a gateway into an order, or an errand. Keeps its login and its open MULTI.
+// Turns each of a client's commands at a gateway into an order, or a local task. Keeps its login and its open MULTI.
 class Dispatcher final : public resp::Intake, Caller {
  public:
-  Dispatcher(Context& context, SessionId session, Accounts& accounts, LocalCommands& local,
+  Dispatcher(Context& context, SessionId session, LinkPools& link_pools, LocalCommands& local,
              const ConnectionState& state, const Stream& stream);
 
-  Orders& orders() { return orders_; }
-  const Orders& orders() const { return orders_; }
+  RequestQueue& orders() { return requests_; }
+  const RequestQueue& orders() const { return requests_; }
   resp::Client& client() override { return client_; }
   resp::Card& card() { return card_; }
-  bool has_errand() const { return static_cast<bool>(errand_); }
+  bool has_local_task() const { return static_cast<bool>(local_task_); }
   bool has_permit() const { return client_.permit != nullptr; }
   // Whether the nodes no longer take the login that it once gave.
-  bool is_revoked() const { return account_->standing() == Account::Standing::kDenied && !account_->login().empty(); }
-  bool idle() const { return orders_.empty() && !errand_ && !logging_out_; }
+  bool is_revoked() const {
+    return link_pool_->standing() == LinkPool::Standing::kDenied && !link_pool_->login().empty();
+  }
+  bool idle() const { return requests_.empty() && !local_task_ && !logging_out_; }
   // How many commands in a row, up to the latest, were writes.
   uint64_t writes_in_a_row() const { return writes_in_a_row_; }
   bool at_rest() const { return idle() && !in_transaction(); }
-  bool is_stranger() const { return account_->standing() == Account::Standing::kDenied && account_->login().empty(); }
+  bool is_stranger() const {
+    return link_pool_->standing() == LinkPool::Standing::kDenied && link_pool_->login().empty();
+  }
   // One that no node has judged yet must not be closed for a large command.
-  bool is_trusted() const { return account_->standing() != Account::Standing::kDenied; }
+  bool is_trusted() const { return link_pool_->standing() != LinkPool::Standing::kDenied; }
   size_t queued_bytes() const { return queued_.bytes() + watched().bytes(); }
   // Only this process can have a node end a link that it has given up. Until then it keeps a client that wrote there.
   bool MayLeave();
@@ -43,11 +47,12 @@ class Dispatcher final : public resp::Intake, Caller {
   ConnectionState Export();
 
   // Takes what the nodes now say of its login.
-  void FollowAccount();
+  void FollowLinkPool();
   // Whether commands must wait for a node to say what the login is worth. Call it before each run of commands.
   bool AwaitsLogin();
-  bool has_room() const { return !errand_ && !logging_out_ && orders_.has_room() && !makes_way(); }
-  // `text` is the command in RESP, and lies in `input`. Returns false, having done nothing, if it waits at the gate.
+  bool has_room() const { return !local_task_ && !logging_out_ && requests_.has_room() && !makes_way(); }
+  // `text` is the command in RESP, and lies in `input`. Returns false, having done nothing, if it waits at the
+  // quarantine check.
   [[nodiscard]] bool Dispatch(resp::Args args, std::string_view text, const Bytes& input);
   // Call it just before a passing refusal of a command whose slot is not known.
   void BarEverySlot(std::string_view error);
@@ -56,18 +61,18 @@ class Dispatcher final : public resp::Intake, Caller {
   // A client that is always in the middle of a command may still be in the pipeline that was refused. But every fence
   // must end, so its bar does not wait for that for longer than a fence lasts.
   bool HasOutlastedFence() const;
-  Trail& trail() { return trail_; }
-  const Trail& trail() const { return trail_; }
-  Gate& gate() { return gate_; }
+  ConnectionTracker& connection_tracker() { return connection_tracker_; }
+  const ConnectionTracker& connection_tracker() const { return connection_tracker_; }
+  QuarantineCheck& quarantine_check() { return quarantine_check_; }
 
-  // As Orders::Advance.
+  // As RequestQueue::Advance.
   void Advance(Stream* output, bool news);
   void Abandon();
 
  private:
   // A login that a node is checking.
   struct Application {
-    std::shared_ptr<Account> account;
+    std::shared_ptr<LinkPool> link_pool;
     Instant since;
     Callback<std::optional<std::string>> done;
   };
@@ -75,14 +80,14 @@ class Dispatcher final : public resp::Intake, Caller {
   // The door never refuses a bulk load. So while it refuses others, the load must leave no queue at the nodes.
   bool makes_way() const {
     constexpr uint64_t kFewCommands = 64;
-    return only_loads() && orders_.taken() - orders_.replies_given() >= kFewCommands &&
+    return only_loads() && requests_.taken() - requests_.replies_given() >= kFewCommands &&
            context_.door.refusing(context_.now);
   }
 
   bool judges_last() const override { return false; }
   bool accepting() const override { return true; }
   std::string_view LackOfRoom(size_t bytes) const override { return context_.RequestFits(bytes) ? "" : kRequestsFull; }
-  uint64_t replies_owed() const override { return errand_ ? resp::Meter::kNotPlaced : orders_.taken(); }
+  uint64_t replies_owed() const override { return local_task_ ? resp::Meter::kNotPlaced : requests_.taken(); }
   void Send(resp::Reply reply) override;
   void SendQueued() override;
   void RunOnKeys(const resp::Command& command, resp::Args args, Slot slot) override;
@@ -94,8 +99,8 @@ class Dispatcher final : public resp::Intake, Caller {
   void ClearTransaction() override;
 
   const Address& dialled() const override { return dialled_; }
-  const resp::Chart& chart() const override { return context_.routing_table.chart(); }
-  bool takes_replies() const override { return !orders_.cramped(); }
+  const resp::SlotTable& slot_table() const override { return context_.routing_table.slot_table(); }
+  bool takes_replies() const override { return !requests_.cramped(); }
   void LogOut() override;
   void LogIn(std::vector<std::string> login, Callback<std::optional<std::string>> done) override;
   void Ask(Question question, Callback<Bytes> done) override;
@@ -113,9 +118,9 @@ class Dispatcher final : public resp::Intake, Caller {
   void Judge(const resp::Command& command, resp::Args args);
   void TurnAway(Slot slot, bool writes);
   uint8_t Flags(bool writes, resp::Protocol protocol) const;
-  void Submit(Bytes text, Slot slot, Order::Sort sort, bool writes);
+  void Submit(Bytes text, Slot slot, PendingRequest::Sort sort, bool writes);
   // Asks for something that spans slots, once no write that got -UNCERTAIN can land behind it.
-  void AskAcross(Bytes text, uint8_t flags, Order::Question question);
+  void AskAcross(Bytes text, uint8_t flags, PendingRequest::Question question);
   // `done` gets an error, or else nothing. Requires: there are some.
   void ProbeDoubts(Callback<Bytes> done);
   // Another login, like another process, has links of its own, which don't end those that this one has given up.
@@ -127,21 +132,21 @@ class Dispatcher final : public resp::Intake, Caller {
   bool Overdue(Instant since) const { return context_.now - since >= context_.options.deadline; }
   void CheckApplication();
   // Whether it needs no password, and the client is on another machine.
-  bool IsClosed(const Account& account) const {
-    return from_afar_ && account.permit() && account.permit()->rights().nopass;
+  bool IsClosed(const LinkPool& link_pool) const {
+    return from_afar_ && link_pool.permit() && link_pool.permit()->rights().nopass;
   }
 
   Context& context_;
   const SessionId session_;
-  Accounts& accounts_;
+  LinkPools& link_pools_;
   LocalCommands& local_;
   resp::Card card_;
   resp::Client client_;
   const Address dialled_;
   const bool from_afar_;
-  std::shared_ptr<Account> account_;
+  std::shared_ptr<LinkPool> link_pool_;
   Router router_;
-  Orders orders_;
+  RequestQueue requests_;
 
   std::string_view text_;  // Of the command being dispatched, in `input_`.
   const Bytes* input_ = nullptr;
@@ -160,17 +165,17 @@ class Dispatcher final : public resp::Intake, Caller {
   bool probed_to_leave_ = false;
   Instant stays_until_;
   bool probed_for_login_ = false;
-  Errand errand_;
-  enum class Stage : uint8_t { kWaiting, kRunning, kDone } errand_stage_ = Stage::kWaiting;
+  LocalTask local_task_;
+  enum class Stage : uint8_t { kWaiting, kRunning, kDone } local_task_stage_ = Stage::kWaiting;
 
   BarredSlots bars_;
   Instant fenced_at_ = context_.now;
-  Trail trail_;
-  Gate gate_{context_, session_, trail_};
+  ConnectionTracker connection_tracker_;
+  QuarantineCheck quarantine_check_{context_, session_, connection_tracker_};
   OpenTransaction open_transaction_{context_.shared.fences};
-  resp::SharedPermit named_;                     // The one whose user the trail knows.
-  Gate::Verdict verdict_ = Gate::Verdict::kRun;  // These two are of the command being dispatched.
-  Gate::Write write_;
+  resp::SharedPermit named_;  // The one whose user the connection tracker knows.
+  QuarantineCheck::Verdict verdict_ = QuarantineCheck::Verdict::kRun;  // These two are of the command being dispatched.
+  QuarantineCheck::Write write_;
 };
 
 }  // namespace tercet::gateway

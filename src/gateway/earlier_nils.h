@@ -3,7 +3,7 @@
 #include <bitset>
 #include <cstdint>
 
-#include "gateway/order.h"
+#include "gateway/pending_request.h"
 
 namespace tercet::gateway {
 
@@ -20,8 +20,8 @@ class EarlierNils {
     if (answered >= taken_) given_.reset();
     taken_ = sequence + 1;
   }
-  void OnGiven(Order::Nil kind) { given_[static_cast<size_t>(kind)] = kind != Order::Nil::kOther; }
-  bool Include(Order::Nil kind) const { return given_[static_cast<size_t>(kind)]; }
+  void OnGiven(PendingRequest::Nil kind) { given_[static_cast<size_t>(kind)] = kind != PendingRequest::Nil::kOther; }
+  bool Include(PendingRequest::Nil kind) const { return given_[static_cast<size_t>(kind)]; }
 
  private:
   uint64_t taken_ = 0;

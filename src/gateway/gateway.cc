@@ -12,9 +12,9 @@ namespace tercet::gateway {
 namespace {
 
 constexpr Duration kLookAgainAfter = 5ms;
-constexpr Duration kChartEvery = 1s;
+constexpr Duration kSlotTableEvery = 1s;
 // While any request waits for the cluster.
-constexpr Duration kUrgentChartEvery = 20ms;
+constexpr Duration kUrgentSlotTableEvery = 20ms;
 
 }  // namespace
 
@@ -26,7 +26,7 @@ class Gateway::Impl final : Switchboard {
             .runtime = runtime, .options = options, .shared = *shared_, .switchboard = *this, .now = runtime.Now()},
         local_(MakeLocalCommands(runtime, context_.options, *shared_)),
         stepper_(runtime, [this] { StepWoken(); }),
-        accounts_(context_),
+        link_pools_(context_),
         link_ticker_(runtime, kLinkTick, [this] { TickLinks(); }),
         session_ticker_(runtime, 1s, [this] { TickSessions(); }) {}
 
@@ -46,7 +46,7 @@ class Gateway::Impl final : Switchboard {
     }
     const SessionId id = free_.back();
     free_.pop_back();
-    seats_[id].session = std::make_unique<Session>(context_, id, accounts_, *local_, std::move(stream), state);
+    seats_[id].session = std::make_unique<Session>(context_, id, link_pools_, *local_, std::move(stream), state);
     ReleaseIfMovable(*seats_[id].session);
   }
 
@@ -64,7 +64,7 @@ class Gateway::Impl final : Switchboard {
   }
 
   void TellPresence() {
-    accounts_.ForEach([](Account& account) { account.TellPresence(); });
+    link_pools_.ForEach([](LinkPool& link_pool) { link_pool.TellPresence(); });
   }
   size_t input_room() const { return context_.InputRoom(); }
 
@@ -77,21 +77,21 @@ class Gateway::Impl final : Switchboard {
     bool in_touch = false;
     std::set<std::string> detours;
     std::set<std::string> unreached;
-    accounts_.ForEach([&](const Account& account) {
-      in_touch |= account.in_touch();
-      for (const auto& [id, way] : account.ways()) {
-        const resp::Chart::Node* node = context_.routing_table.Find(id);
+    link_pools_.ForEach([&](const LinkPool& link_pool) {
+      in_touch |= link_pool.in_touch();
+      for (const auto& [id, way] : link_pool.ways()) {
+        const resp::SlotTable::Node* node = context_.routing_table.Find(id);
         health.links += way.open_link() != nullptr ? 1 : 0;
         if (node != nullptr && way.detoured()) detours.insert(node->name);
         if (node != nullptr && node->up && way.failing()) unreached.insert(node->name);
       }
     });
-    const std::string& error = accounts_.anonymous()->error();
+    const std::string& error = link_pools_.anonymous()->error();
     if (!in_touch)
       health.trouble = error.starts_with("NOAUTH") ? "no node answers" : error.substr(error.find_first_of(" \t") + 1);
     health.detours.assign(detours.begin(), detours.end());
     health.unreached.assign(unreached.begin(), unreached.end());
-    for (const resp::Chart::Node& node : context_.routing_table.chart().nodes) {
+    for (const resp::SlotTable::Node& node : context_.routing_table.slot_table().nodes) {
       if (node.up) health.nodes.push_back(node.address);
     }
     return health;
@@ -157,17 +157,17 @@ class Gateway::Impl final : Switchboard {
 
   void WakeWaiting() {
     context_.now = context_.runtime.Now();
-    if (std::exchange(cluster_awaited_, false)) RefreshChart(true);
+    if (std::exchange(cluster_awaited_, false)) RefreshSlotTable(true);
     for (const SessionId id : std::exchange(waiting_, {})) {
       seats_[id].waits = false;
       Wake(id);
     }
   }
 
-  void RefreshChart(bool urgent) {
-    if (context_.now - chart_asked_ < (urgent ? kUrgentChartEvery : kChartEvery)) return;
-    chart_asked_ = context_.now;
-    accounts_.RefreshChart(urgent);
+  void RefreshSlotTable(bool urgent) {
+    if (context_.now - slot_table_asked_ < (urgent ? kUrgentSlotTableEvery : kSlotTableEvery)) return;
+    slot_table_asked_ = context_.now;
+    link_pools_.RefreshSlotTable(urgent);
   }
 
   void StepWoken() {
@@ -214,9 +214,9 @@ class Gateway::Impl final : Switchboard {
     context_.runtime.Count("gateway.reads", std::exchange(context_.reads, 0));
     NoteSettled();
     bool suspects = false;
-    accounts_.Tick();
-    accounts_.ForEach([&suspects](const Account& account) { suspects |= account.suspects_a_node(); });
-    RefreshChart(suspects);
+    link_pools_.Tick();
+    link_pools_.ForEach([&suspects](const LinkPool& link_pool) { suspects |= link_pool.suspects_a_node(); });
+    RefreshSlotTable(suspects);
   }
 
   void TickSessions() {
@@ -235,9 +235,9 @@ class Gateway::Impl final : Switchboard {
   std::vector<SessionId> due_;
   std::vector<SessionId> waiting_;
   Deferred stepper_;
-  Accounts accounts_;
+  LinkPools link_pools_;
   bool cluster_awaited_ = false;
-  Instant chart_asked_;
+  Instant slot_table_asked_;
   Settled settled_;
   uint64_t number_at_tick_ = 0;
   Function<bool(const Stream&)> movable_;

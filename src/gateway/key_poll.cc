@@ -19,8 +19,8 @@ class Poll : public std::enable_shared_from_this<Poll> {
   Poll(Caller& caller, Callback<const resp::KeyEstimate&> done) : caller_(caller), done_(std::move(done)) {}
 
   void Begin() {
-    sum_.shards = caller_.chart().shards.size();
-    for (const resp::Chart::Node& node : caller_.chart().nodes) {
+    sum_.shards = caller_.slot_table().shards.size();
+    for (const resp::SlotTable::Node& node : caller_.slot_table().nodes) {
       if (node.role == Role::kWrite && node.up) to_ask_.emplace_back(node.id, kBegin);
     }
     Continue();
@@ -39,7 +39,7 @@ class Poll : public std::enable_shared_from_this<Poll> {
     to_ask_.pop_front();
     if (reply.starts_with('-')) {
       // Others may have failed together with it.
-      for (const resp::Chart::Node& other : caller_.chart().nodes) {
+      for (const resp::SlotTable::Node& other : caller_.slot_table().nodes) {
         if (!other.up) std::erase_if(to_ask_, [&other](const auto& question) { return question.first == other.id; });
       }
       if (++failures_ == kMostFailures) to_ask_.clear();
@@ -60,12 +60,12 @@ class Poll : public std::enable_shared_from_this<Poll> {
 
 }  // namespace
 
-Errand EstimateKeys(Caller& caller, Function<resp::Reply(const resp::KeyEstimate&)> format) {
+LocalTask EstimateKeys(Caller& caller, Function<resp::Reply(const resp::KeyEstimate&)> format) {
   return [&caller, format = std::move(format)](Callback<resp::Reply> done) mutable {
     const auto poll = std::make_shared<Poll>(
         caller, [format = std::move(format), done = std::move(done)](const auto& sum) mutable { done(format(sum)); });
-    if (!caller.chart().shards.empty()) return poll->Begin();
-    // A question for any node waits for the chart.
+    if (!caller.slot_table().shards.empty()) return poll->Begin();
+    // A question for any node waits for the slot table.
     caller.Ask({{"INFO", std::string(kBegin)}}, [poll](const Bytes&) { poll->Begin(); });
   };
 }

@@ -7,6 +7,6 @@ namespace tercet::gateway {
 
 // Adds up the write nodes' estimates of their keys. The shards of a node that does not answer are taken to be like the
 // others. `format` makes the reply.
-Errand EstimateKeys(Caller& caller, Function<resp::Reply(const resp::KeyEstimate&)> format);
+LocalTask EstimateKeys(Caller& caller, Function<resp::Reply(const resp::KeyEstimate&)> format);
 
 }  // namespace tercet::gateway

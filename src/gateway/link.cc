@@ -87,13 +87,13 @@ bool Link::OnFrame(const link::Frame& frame, const Bytes& input) {
     if (sightings) context_.shared.crash_search.OnAnswer(node(), &*sightings, context_.now);
     return sightings.has_value();
   }
-  hailing_ = asking_for_chart_ = false;
-  if (header.kind != kChart) return header.kind == kBeat;
-  Result<resp::Chart> chart = Decode<resp::Chart>(input.Share(frame.body));
-  if (!chart) return false;
+  hailing_ = asking_for_slot_table_ = false;
+  if (header.kind != kSlotTable) return header.kind == kBeat;
+  Result<resp::SlotTable> slot_table = Decode<resp::SlotTable>(input.Share(frame.body));
+  if (!slot_table) return false;
   context_.runtime.Count("gateway.chart_fetched");
-  context_.routing_table.Learn(std::move(*chart), header.mark, node(), context_.now);
-  context_.shared.node_addresses.Note(context_.routing_table.chart());
+  context_.routing_table.Learn(std::move(*slot_table), header.mark, node(), context_.now);
+  context_.shared.node_addresses.Note(context_.routing_table.slot_table());
   context_.switchboard.OnNews();
   return true;
 }
@@ -122,7 +122,7 @@ bool Link::OnWelcome(const Bytes& body) {
 }
 
 void Link::Close(std::string_view why) {
-  const resp::Chart::Node* node = plan_.node ? context_.routing_table.Find(*plan_.node) : nullptr;
+  const resp::SlotTable::Node* node = plan_.node ? context_.routing_table.Find(*plan_.node) : nullptr;
   End(Ending::kFailed, Outage(fmt::format("the gateway can't reach {}: {}",
                                           node != nullptr ? node->name : ToString(plan_.address), why)));
 }
@@ -139,8 +139,8 @@ void Link::End(Ending ending, std::string error) {
   context_.switchboard.OnNews();
 }
 
-void Link::AskForChart() {
-  if (state_ == State::kOpen && !std::exchange(asking_for_chart_, true)) Hail(true);
+void Link::AskForSlotTable() {
+  if (state_ == State::kOpen && !std::exchange(asking_for_slot_table_, true)) Hail(true);
 }
 
 // It goes only with another frame, and so costs no packet.
@@ -155,14 +155,14 @@ void Link::TellClientLeft(uint32_t client) {
   output_->Send();
 }
 
-void Link::Hail(bool wants_chart) {
+void Link::Hail(bool wants_slot_table) {
   if (plan_.greeting.sender != 0) TellSettled();
   link::Hail hail{.replies_heard = replies_,
                   .presence = context_.shared.presence,
                   .roll_call_heard = context_.shared.stopping ? 0 : roll_call_,
                   .wants_sightings = context_.shared.crash_undecided};
   if (hail.presence) hail.presence->stopped = context_.shared.stopped_cleanly;
-  if (wants_chart) hail.chart_known = context_.routing_table.digest();
+  if (wants_slot_table) hail.slot_table_known = context_.routing_table.digest();
   output_->Add({.kind = link::Kind::kHail}, Bytes(Encode(hail)));
   output_->Send();
   hailing_ = true;
@@ -176,7 +176,7 @@ Duration Link::WaitInQueue() const {
 
 bool Link::SilentAndDown() const {
   if (silent_ticks_ < kSuspectTicks) return false;
-  const resp::Chart::Node* known = context_.routing_table.Find(node());
+  const resp::SlotTable::Node* known = context_.routing_table.Find(node());
   return context_.routing_table.shard_count() > 0 && (known == nullptr || !known->up);
 }
 

@@ -62,11 +62,11 @@ class Link final : StreamHandler {
   // The node then need not run that client's scans that wait for its user's rate. It still answers each.
   void TellClientLeft(uint32_t client);
   // Does nothing if it has asked, and has no answer yet.
-  void AskForChart();
+  void AskForSlotTable();
   // Tells the node of the gateway now, and not only at the next hail.
   void TellPresence() { Hail(false); }
   bool hailing() const { return hailing_; }
-  bool asking_for_chart() const { return asking_for_chart_; }
+  bool asking_for_slot_table() const { return asking_for_slot_table_; }
   // It takes no more requests, and closes once those under way are answered.
   void Retire() { retiring_ = true; }
   void Close(std::string_view why);
@@ -85,7 +85,7 @@ class Link final : StreamHandler {
   bool OnWelcome(const Bytes& body);
   void OnErrorLine(std::string_view line);
   void End(Ending ending, std::string error);
-  void Hail(bool wants_chart);
+  void Hail(bool wants_slot_table);
   void TellSettled();
   bool crowded() const { return requests_ - replies_ >= kCrowd; }
   bool SilentAndDown() const;
@@ -111,7 +111,7 @@ class Link final : StreamHandler {
   uint32_t node_time_ = 0;
   uint64_t roll_call_ = 0;
   bool hailing_ = false;
-  bool asking_for_chart_ = false;
+  bool asking_for_slot_table_ = false;
   // Ticks are counted, and not time, so that a pause of this process is not taken for the node's.
   uint32_t silent_ticks_ = 0;
   uint32_t ticks_to_hail_ = 0;

@@ -31,19 +31,20 @@ struct Surroundings {
 };
 
 // The cluster as the gateway last heard of it.
-std::string Summary(const resp::Chart& chart) {
-  const auto count = [&chart](Role role, bool up) {
-    return std::ranges::count_if(chart.nodes, [=](const auto& node) { return node.role == role && node.up == up; });
+std::string Summary(const resp::SlotTable& slot_table) {
+  const auto count = [&slot_table](Role role, bool up) {
+    return std::ranges::count_if(slot_table.nodes,
+                                 [=](const auto& node) { return node.role == role && node.up == up; });
   };
-  const auto served = std::ranges::count_if(chart.shards, [&chart](const resp::Chart::Shard& shard) {
-    const auto owner = std::ranges::lower_bound(chart.nodes, shard.owner, {}, &resp::Chart::Node::id);
-    return owner != chart.nodes.end() && owner->id == shard.owner && owner->up;
+  const auto served = std::ranges::count_if(slot_table.shards, [&slot_table](const resp::SlotTable::Shard& shard) {
+    const auto owner = std::ranges::lower_bound(slot_table.nodes, shard.owner, {}, &resp::SlotTable::Node::id);
+    return owner != slot_table.nodes.end() && owner->id == shard.owner && owner->up;
   });
   return fmt::format(
       "shards:{}\r\nshards_with_owner_up:{}\r\nwrite_nodes_up:{}\r\nwrite_nodes_down:{}\r\nbackups_up:{}\r\n"
       "backups_down:{}\r\n",
-      chart.shards.size(), served, count(Role::kWrite, true), count(Role::kWrite, false), count(Role::kBackup, true),
-      count(Role::kBackup, false));
+      slot_table.shards.size(), served, count(Role::kWrite, true), count(Role::kWrite, false),
+      count(Role::kBackup, true), count(Role::kBackup, false));
 }
 
 // Like Redis, it has no line for a database that is empty.
@@ -70,7 +71,7 @@ class Pose final : public resp::Host {
 
   resp::InfoSections own_sections() const override {
     resp::InfoSections sections = around_.shared.usage();
-    sections.emplace_back("Tercet", Summary(caller_.chart()));
+    sections.emplace_back("Tercet", Summary(caller_.slot_table()));
     sections.insert(sections.end(), keys_.begin(), keys_.end());
     return sections;
   }
@@ -78,7 +79,7 @@ class Pose final : public resp::Host {
   // The node's id comes from its address, and so outlasts a restart.
   void DescribeCluster(Args args, Reply& reply) const override {
     const Process self{.node = NodeIdOf(ToString(caller_.dialled()))};
-    ClusterMap map{.control = caller_.chart().control};
+    ClusterMap map{.control = caller_.slot_table().control};
     map.nodes[self.node] = {.process = self, .address = caller_.dialled(), .up = true};
     map.shards.push_back({.active = Placement{.epoch = {1}, .members = {self}}});
     resp::Topology(map, self.node, around_.options.tls).Describe(args, reply);
@@ -112,7 +113,7 @@ bool WantsEstimate(Verb verb, Args args) {
 
 bool IsKill(const resp::Command& command, Args args) { return command.name == "client" && resp::Is(args[1], "kill"); }
 
-Errand AskANode(Args args, Caller& caller) {
+LocalTask AskANode(Args args, Caller& caller) {
   Question question{.words = {args.begin(), args.end()}, .protocol = caller.client().protocol};
   return [&caller, question = std::move(question)](Callback<Reply> done) {
     caller.Ask(question, [reply = Reply(question.protocol), done = std::move(done)](const Bytes& encoded) mutable {
@@ -126,7 +127,7 @@ class Commands final : public LocalCommands {
  public:
   explicit Commands(const Surroundings& around) : around_(around) {}
 
-  std::variant<Reply, Errand> Run(const resp::Command& command, Args args, Caller& caller) override {
+  std::variant<Reply, LocalTask> Run(const resp::Command& command, Args args, Caller& caller) override {
     if (resp::IsWalk(command.verb)) return Walk(command.verb, args, caller, around_.shared.cursors);
     if (command.verb == Verb::kDbsize) {
       return counts_.Count(caller, [&caller](KeyCount count) {
@@ -154,11 +155,11 @@ class Commands final : public LocalCommands {
   }
 
  private:
-  resp::Roster& roster() const { return around_.shared.activity.roster; }
+  resp::ClientRegistry& roster() const { return around_.shared.activity.roster; }
 
   // The reply promises that no client which matched at the call has a further command run. So the other processes must
   // first list theirs anew, and then be rid of those.
-  Errand KillEverywhere(Kept kill, Caller& caller) {
+  LocalTask KillEverywhere(Kept kill, Caller& caller) {
     return [this, &caller, kill = std::move(kill), ticker = std::unique_ptr<Ticker>()](Callback<Reply> done) mutable {
       auto look = [this, &caller, &kill, began = around_.runtime.Now(), reply = std::optional<Reply>(), listed = false,
                    done = std::move(done)]() mutable {
@@ -181,7 +182,7 @@ class Commands final : public LocalCommands {
     };
   }
 
-  Errand LogIn(const resp::Credential& credential, Kept command, Caller& caller) {
+  LocalTask LogIn(const resp::Credential& credential, Kept command, Caller& caller) {
     std::vector<std::string> login;
     if (credential.user) login.emplace_back(*credential.user);
     login.emplace_back(credential.password);

@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "gateway/account.h"
+#include "gateway/link_pool.h"
 
 namespace tercet::gateway {
 namespace {
@@ -33,19 +33,19 @@ bool NodeRoute::hopeless() const {
 
 std::string NodeRoute::Error() const {
   if (!error_.empty()) return error_;
-  const resp::Chart::Node* node = context_.routing_table.Find(node_);
+  const resp::SlotTable::Node* node = context_.routing_table.Find(node_);
   return Outage(
       fmt::format("{} does not answer; see `tercet status`", node != nullptr ? node->name : "the slot's owner"));
 }
 
 void NodeRoute::Dial() {
-  const resp::Chart::Node* node = context_.routing_table.Find(node_);
+  const resp::SlotTable::Node* node = context_.routing_table.Find(node_);
   if (in_use_ || context_.now < dial_after_ || node == nullptr) return;
   size_t& dials = context_.dials[node_].under_way;
   if (dials >= kMostDialsOfANode) return;
   dialling_.Set(dials, 1);
-  Link::Plan plan{node->address, account_.NextGreeting(), node_, PatienceAfter(failures_)};
-  if (const Address* relay = failures_ % 2 == 1 && node->up ? account_.PickRelay(node_) : nullptr) {
+  Link::Plan plan{node->address, link_pool_.NextGreeting(), node_, PatienceAfter(failures_)};
+  if (const Address* relay = failures_ % 2 == 1 && node->up ? link_pool_.PickRelay(node_) : nullptr) {
     plan.address = *relay;
     plan.greeting.relay_to = node_;
   }
@@ -56,7 +56,7 @@ void NodeRoute::Dial() {
 
 void NodeRoute::OnLinkChanged() {
   dialling_.Clear();
-  account_.OnLinkChanged(*link_);
+  link_pool_.OnLinkChanged(*link_);
   direct_fails_ = false;
   probe_after_ = {};
   if (link_->state() == Link::State::kOpen) {
@@ -74,7 +74,7 @@ void NodeRoute::OnLinkChanged() {
 
 void NodeRoute::OnProbeChanged() {
   probe_after_ = context_.now + kProbeEvery;
-  const resp::Chart::Node* node = context_.routing_table.Find(node_);
+  const resp::SlotTable::Node* node = context_.routing_table.Find(node_);
   if (open_link() == nullptr || !link_->relayed() || node == nullptr) return;
   if (probe_->was_open()) {
     if (std::exchange(direct_fails_, false))
@@ -96,11 +96,11 @@ void NodeRoute::Tick() {
   if (link_) link_->Tick();
   if (probe_) probe_->Tick();
   if (probe_ && probe_->state() != Link::State::kGreeting) probe_.reset();
-  const resp::Chart::Node* node = context_.routing_table.Find(node_);
+  const resp::SlotTable::Node* node = context_.routing_table.Find(node_);
   if (probe_ || open_link() == nullptr || !link_->relayed() || context_.now < probe_after_ || node == nullptr) return;
-  probe_ =
-      std::make_unique<Link>(context_, Link::Plan{node->address, {.login = account_.login()}, node_, PatienceAfter(0)},
-                             [this] { OnProbeChanged(); });
+  probe_ = std::make_unique<Link>(context_,
+                                  Link::Plan{node->address, {.login = link_pool_.login()}, node_, PatienceAfter(0)},
+                                  [this] { OnProbeChanged(); });
 }
 
 }  // namespace tercet::gateway

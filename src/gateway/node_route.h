@@ -7,12 +7,13 @@
 
 namespace tercet::gateway {
 
-class Account;
+class LinkPool;
 
-// An account's way to one node: a link that is opened when it is wanted, through another node if need be.
+// A link pool's way to one node: a link that is opened when it is wanted, through another node if need be.
 class NodeRoute {
  public:
-  NodeRoute(Context& context, Account& account, NodeId node) : context_(context), account_(account), node_(node) {}
+  NodeRoute(Context& context, LinkPool& link_pool, NodeId node)
+      : context_(context), link_pool_(link_pool), node_(node) {}
 
   NodeId node() const { return node_; }
   // Null unless it can take requests now. It then tries to open one.
@@ -43,7 +44,7 @@ class NodeRoute {
   void OnProbeChanged();
 
   Context& context_;
-  Account& account_;
+  LinkPool& link_pool_;
   const NodeId node_;
   std::unique_ptr<Link> link_;
   bool in_use_ = false;  // Until the link has reported its end, which it does after its lost requests.

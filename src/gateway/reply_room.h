@@ -4,7 +4,7 @@
 #include <array>
 #include <bit>
 
-#include "gateway/order.h"
+#include "gateway/pending_request.h"
 
 namespace tercet::gateway {
 
@@ -25,8 +25,8 @@ class ReplyRoom {
   }
 
   // The room for the next reply of a sort, by the sizes that were observed.
-  uint8_t Guess(Order::Sort sort) const { return gauges_[static_cast<size_t>(sort)].room; }
-  void Observe(Order::Sort sort, size_t bytes) {
+  uint8_t Guess(PendingRequest::Sort sort) const { return gauges_[static_cast<size_t>(sort)].room; }
+  void Observe(PendingRequest::Sort sort, size_t bytes) {
     Gauge& gauge = gauges_[static_cast<size_t>(sort)];
     if (bytes == 0 && gauge.room == gauge.least) return;
     const uint8_t needed = std::max(gauge.least, For(bytes));

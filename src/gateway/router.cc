@@ -12,47 +12,47 @@ constexpr uint8_t kBackupFlags = link::kFromBackup | link::kLocal;
 
 }  // namespace
 
-ShardId Router::ShardOf(const Order& order) const {
-  if (order.slot == link::kNoSlot) return *order.question->shard;
-  return tercet::ShardOf(order.slot, context_.routing_table.shard_count());
+ShardId Router::ShardOf(const PendingRequest& pending) const {
+  if (pending.slot == link::kNoSlot) return *pending.question->shard;
+  return tercet::ShardOf(pending.slot, context_.routing_table.shard_count());
 }
 
 Router::Route Router::To(NodeId node, uint8_t flags, uint64_t mark) {
-  NodeRoute& way = account_->WayTo(node);
+  NodeRoute& way = link_pool_->WayTo(node);
   return {way.Want(), flags, mark, &way};
 }
 
-Router::Route Router::Choose(const Order& order, Link* busy) {
+Router::Route Router::Choose(const PendingRequest& pending, Link* busy) {
   const size_t count = context_.routing_table.shard_count();
-  if (order.names_node()) return To(*order.question->node, order.flags & ~link::kLocal);
+  if (pending.names_node()) return To(*pending.question->node, pending.flags & ~link::kLocal);
   if (count == 0) return {};
-  const bool anywhere = order.slot == link::kNoSlot && !(order.question && order.question->shard);
+  const bool anywhere = pending.slot == link::kNoSlot && !(pending.question && pending.question->shard);
   if (anywhere && busy != nullptr)
-    return {busy->ready() ? busy : nullptr, static_cast<uint8_t>(order.flags & ~link::kLocal)};
-  const ShardId shard = anywhere ? static_cast<ShardId>(context_.runtime.Random() % count) : ShardOf(order);
-  if ((order.flags & link::kFromBackup) != 0) {
-    if (const std::optional<Route> route = ToBackup(order, shard)) return *route;
+    return {busy->ready() ? busy : nullptr, static_cast<uint8_t>(pending.flags & ~link::kLocal)};
+  const ShardId shard = anywhere ? static_cast<ShardId>(context_.runtime.Random() % count) : ShardOf(pending);
+  if ((pending.flags & link::kFromBackup) != 0) {
+    if (const std::optional<Route> route = ToBackup(pending, shard)) return *route;
     if (client_.backups_only()) return {};
   }
-  const resp::Chart::Shard& entry = context_.routing_table.chart().shards[shard];
+  const resp::SlotTable::Shard& entry = context_.routing_table.slot_table().shards[shard];
   if (entry.epoch == Epoch()) return {};
   // An owner of an earlier epoch can't know what a later one did with the write.
-  if (order.in_doubt && entry.epoch.number < order.mark) return {};
-  return To(entry.owner, order.flags & ~kBackupFlags, entry.epoch.number);
+  if (pending.in_doubt && entry.epoch.number < pending.mark) return {};
+  return To(entry.owner, pending.flags & ~kBackupFlags, entry.epoch.number);
 }
 
-std::optional<Router::Route> Router::ToBackup(const Order& order, ShardId shard) {
-  const bool anywhere = order.slot == link::kNoSlot;
+std::optional<Router::Route> Router::ToBackup(const PendingRequest& pending, ShardId shard) {
+  const bool anywhere = pending.slot == link::kNoSlot;
   const bool shunned =
       anywhere ? context_.now < backups_shunned_until_ : context_.routing_table.ShunsBackups(shard, context_.now);
-  if ((shunned && !client_.backups_only()) || doubts_.contains(order.slot)) return std::nullopt;
+  if ((shunned && !client_.backups_only()) || doubts_.contains(pending.slot)) return std::nullopt;
   const Positions& positions = context_.shared.positions;
   const Instant since = std::max(context_.now - kFreshFor, client_.read_mode.local_since.value_or(context_.now));
-  const bool local = !anywhere && (order.flags & link::kLocal) != 0 && positions.Covers(shard, since);
-  const auto flags = static_cast<uint8_t>(local ? order.flags : order.flags & ~link::kLocal);
-  const std::vector<NodeId>& readers = context_.routing_table.chart().shards[shard].readers;
+  const bool local = !anywhere && (pending.flags & link::kLocal) != 0 && positions.Covers(shard, since);
+  const auto flags = static_cast<uint8_t>(local ? pending.flags : pending.flags & ~link::kLocal);
+  const std::vector<NodeId>& readers = context_.routing_table.slot_table().shards[shard].readers;
   for (size_t i = 0; i < readers.size(); ++i) {
-    const resp::Chart::Node* node =
+    const resp::SlotTable::Node* node =
         context_.routing_table.Find(readers[(session_ + shard + backup_turn_ + i) % readers.size()]);
     if (node == nullptr || !node->up) continue;
     const Route route = To(node->id, flags, local ? positions.Highest(shard) : 0);
@@ -66,46 +66,46 @@ bool Router::ReachesDoubts() {
 }
 
 std::string Router::Obstacle(const Route& route) const {
-  if (route.awaited != nullptr && !account_->hopeless()) {
+  if (route.awaited != nullptr && !link_pool_->hopeless()) {
     // After -WRONGPASS, a library would log in again, which the other nodes allow, and repeat its pipeline.
     const std::string error = route.awaited->Error();
     return error.starts_with(Outage("")) ? error
                                          : Outage("the slot's node, unlike others, refuses this login: " + error);
   }
-  if (!account_->in_touch() || account_->hopeless()) return account_->error();
+  if (!link_pool_->in_touch() || link_pool_->hopeless()) return link_pool_->error();
   if (client_.backups_only()) return Outage("the slot has no backup, or no owner, that answers; see `tercet status`");
   return Outage("the slot has no owner that answers; see `tercet status`");
 }
 
-bool Router::Accepts(const Order& order, const link::Header& reply) {
+bool Router::Accepts(const PendingRequest& pending, const link::Header& reply) {
   Positions& positions = context_.shared.positions;
-  if (order.slot == link::kNoSlot) {
-    if (order.sort == Order::Sort::kScan) positions.Forget(context_.now);
+  if (pending.slot == link::kNoSlot) {
+    if (pending.sort == PendingRequest::Sort::kScan) positions.Forget(context_.now);
     return true;
   }
   if (reply.mark == 0) return true;  // It shows nothing of the shard.
-  const bool local = (order.sent_flags & link::kLocal) != 0;
-  if (local && reply.mark < order.mark) return false;
-  const ShardId shard = ShardOf(order);
+  const bool local = (pending.sent_flags & link::kLocal) != 0;
+  if (local && reply.mark < pending.mark) return false;
+  const ShardId shard = ShardOf(pending);
   positions.Note(shard, reply.mark);
   // An owner answers from a receipt with no proof that it still is the owner.
-  const bool proven = !local && (order.sent_flags & link::kAgain) == 0;
-  if (proven && client_.read_mode.local_since) positions.Confirm(shard, order.sent);
-  if (!doubts_.empty() && (order.sent_flags & link::kFromBackup) == 0) doubts_.erase(order.slot);
+  const bool proven = !local && (pending.sent_flags & link::kAgain) == 0;
+  if (proven && client_.read_mode.local_since) positions.Confirm(shard, pending.sent);
+  if (!doubts_.empty() && (pending.sent_flags & link::kFromBackup) == 0) doubts_.erase(pending.slot);
   return true;
 }
 
-bool Router::OnTurnedBack(const Order& order) {
-  if ((order.sent_flags & link::kFromBackup) == 0 || order.names_node()) return false;
+bool Router::OnTurnedBack(const PendingRequest& pending) {
+  if ((pending.sent_flags & link::kFromBackup) == 0 || pending.names_node()) return false;
   if (client_.backups_only()) {
     ++backup_turn_;
     return false;
   }
   context_.runtime.Count("gateway.read_left_to_owner");
-  if (order.slot == link::kNoSlot) {
+  if (pending.slot == link::kNoSlot) {
     backups_shunned_until_ = context_.now + kShunned;
   } else {
-    context_.routing_table.ShunBackups(ShardOf(order), context_.now);
+    context_.routing_table.ShunBackups(ShardOf(pending), context_.now);
   }
   return true;
 }

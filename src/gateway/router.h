@@ -6,10 +6,10 @@
 #include <string>
 
 #include "base/transfer_patience.h"
-#include "gateway/account.h"
-#include "gateway/order.h"
+#include "gateway/link_pool.h"
+#include "gateway/pending_request.h"
 #include "resp/commands/client.h"
-#include "resp/commands/roster.h"
+#include "resp/commands/client_registry.h"
 
 namespace tercet::gateway {
 
@@ -23,15 +23,15 @@ class Router {
     const NodeRoute* awaited = nullptr;  // If it waits for a node that is known.
   };
 
-  Router(Context& context, SessionId session, const resp::Client& client, const std::shared_ptr<Account>& account)
-      : context_(context), session_(session), client_(client), account_(account) {}
+  Router(Context& context, SessionId session, const resp::Client& client, const std::shared_ptr<LinkPool>& link_pool)
+      : context_(context), session_(session), client_(client), link_pool_(link_pool) {}
 
   // `busy` is the link on which the orders before it, of its slot, are under way.
-  Route Choose(const Order& order, Link* busy);
+  Route Choose(const PendingRequest& pending, Link* busy);
   // For a client, about a route that has no link.
   std::string Obstacle(const Route& route) const;
   bool Hopeless(const Route& route) const {
-    return account_->hopeless() || (route.awaited && route.awaited->hopeless());
+    return link_pool_->hopeless() || (route.awaited && route.awaited->hopeless());
   }
   bool has_scan_rate() const { return client_.has_scan_rate(); }
   Duration DeadlineInDoubt() const {
@@ -40,9 +40,9 @@ class Router {
   bool client_killed() const { return client_.card->killed(); }
 
   // Takes note of a reply, before the client sees it. Returns false if it is too old to be shown.
-  bool Accepts(const Order& order, const link::Header& reply);
+  bool Accepts(const PendingRequest& pending, const link::Header& reply);
   // Returns whether another node may be tried at once.
-  bool OnTurnedBack(const Order& order);
+  bool OnTurnedBack(const PendingRequest& pending);
 
   // The slots on which a write has got -UNCERTAIN. Only the owner's next answer tells that it can't land later.
   std::set<Slot>& doubts() { return doubts_; }
@@ -51,13 +51,13 @@ class Router {
 
  private:
   Route To(NodeId node, uint8_t flags, uint64_t mark = 0);
-  std::optional<Route> ToBackup(const Order& order, ShardId shard);
-  ShardId ShardOf(const Order& order) const;
+  std::optional<Route> ToBackup(const PendingRequest& pending, ShardId shard);
+  ShardId ShardOf(const PendingRequest& pending) const;
 
   Context& context_;
   const SessionId session_;
   const resp::Client& client_;
-  const std::shared_ptr<Account>& account_;
+  const std::shared_ptr<LinkPool>& link_pool_;
   std::set<Slot> doubts_;
   size_t backup_turn_ = 0;         // For a client that can go only to another backup when one refuses.
   Instant backups_shunned_until_;  // For orders that have no slot.

@@ -6,39 +6,40 @@
 namespace tercet::gateway {
 namespace {
 
-using resp::Chart;
+using resp::SlotTable;
 
 // By then every node in touch has heard of an epoch.
 constexpr Duration kSettled = 3s;
 constexpr Duration kBackupsShunned = 250ms;
 
-const Chart::Node* FindIn(const Chart& chart, NodeId node) {
-  const auto found = std::ranges::lower_bound(chart.nodes, node, {}, &Chart::Node::id);
-  return found != chart.nodes.end() && found->id == node ? &*found : nullptr;
+const SlotTable::Node* FindIn(const SlotTable& slot_table, NodeId node) {
+  const auto found = std::ranges::lower_bound(slot_table.nodes, node, {}, &SlotTable::Node::id);
+  return found != slot_table.nodes.end() && found->id == node ? &*found : nullptr;
 }
 
 }  // namespace
 
-const Chart::Node* RoutingTable::Find(NodeId node) const { return FindIn(chart_, node); }
+const SlotTable::Node* RoutingTable::Find(NodeId node) const { return FindIn(slot_table_, node); }
 
 void RoutingTable::ShunBackups(ShardId shard, Instant now) { notes_[shard].shunned_until = now + kBackupsShunned; }
 
-void RoutingTable::Learn(Chart chart, uint64_t digest, NodeId source, Instant now) {
-  if (!std::has_single_bit(chart.shards.size()) || chart.shards.size() > kSlotCount) return;
-  std::ranges::sort(chart.nodes, {}, &Chart::Node::id);
-  if (chart.shards.size() != shard_count()) {
-    chart_ = {.cluster_id = chart.cluster_id, .shards = std::vector<Chart::Shard>(chart.shards.size())};
+void RoutingTable::Learn(SlotTable slot_table, uint64_t digest, NodeId source, Instant now) {
+  if (!std::has_single_bit(slot_table.shards.size()) || slot_table.shards.size() > kSlotCount) return;
+  std::ranges::sort(slot_table.nodes, {}, &SlotTable::Node::id);
+  if (slot_table.shards.size() != shard_count()) {
+    slot_table_ = {.cluster_id = slot_table.cluster_id,
+                   .shards = std::vector<SlotTable::Shard>(slot_table.shards.size())};
     notes_.assign(shard_count(), {});
   }
   bool behind = false;
   for (ShardId shard = 0; shard < shard_count(); ++shard) {
-    Chart::Shard& known = chart_.shards[shard];
-    Chart::Shard& told = chart.shards[shard];
+    SlotTable::Shard& known = slot_table_.shards[shard];
+    SlotTable::Shard& told = slot_table.shards[shard];
     if (told.epoch.number <= known.epoch.number && told.epoch != known.epoch) {
       // The map goes backward only with etcd. That shows when the owner itself knows of no such epoch, or is gone.
-      const Chart::Node* owner = FindIn(chart, known.owner);
+      const SlotTable::Node* owner = FindIn(slot_table, known.owner);
       const bool disowned = source == known.owner || owner == nullptr || !owner->up;
-      if (!disowned || chart.control == ControlState::kDown || now - notes_[shard].learned < kSettled) {
+      if (!disowned || slot_table.control == ControlState::kDown || now - notes_[shard].learned < kSettled) {
         behind = true;
         continue;
       }
@@ -47,11 +48,12 @@ void RoutingTable::Learn(Chart chart, uint64_t digest, NodeId source, Instant no
     known = std::move(told);
   }
   digest_ = behind ? 0 : digest;
-  if (!behind && (chart.control != ControlState::kDown || chart_.control == ControlState::kDown)) chart_.nodes.clear();
-  chart_.control = chart.control;
-  std::erase_if(chart.nodes, [this](const Chart::Node& node) { return Find(node.id) != nullptr; });
-  std::ranges::move(chart.nodes, std::back_inserter(chart_.nodes));
-  std::ranges::sort(chart_.nodes, {}, &Chart::Node::id);
+  if (!behind && (slot_table.control != ControlState::kDown || slot_table_.control == ControlState::kDown))
+    slot_table_.nodes.clear();
+  slot_table_.control = slot_table.control;
+  std::erase_if(slot_table.nodes, [this](const SlotTable::Node& node) { return Find(node.id) != nullptr; });
+  std::ranges::move(slot_table.nodes, std::back_inserter(slot_table_.nodes));
+  std::ranges::sort(slot_table_.nodes, {}, &SlotTable::Node::id);
 }
 
 }  // namespace tercet::gateway

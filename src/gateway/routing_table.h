@@ -3,23 +3,23 @@
 #include <vector>
 
 #include "base/units.h"
-#include "resp/link/chart.h"
+#include "resp/link/slot_table.h"
 
 namespace tercet::gateway {
 
-// What a gateway's thread believes of the cluster, put together from the charts of nodes that may each be behind.
+// What a gateway's thread believes of the cluster, put together from the slot tables of nodes that may each be behind.
 // No safety rests on it: the nodes refuse what is routed wrongly.
 class RoutingTable {
  public:
-  const resp::Chart& chart() const { return chart_; }
-  size_t shard_count() const { return chart_.shards.size(); }
+  const resp::SlotTable& slot_table() const { return slot_table_; }
+  size_t shard_count() const { return slot_table_.shards.size(); }
   // Null if there is no such write node or backup.
-  const resp::Chart::Node* Find(NodeId node) const;
-  // Of a chart that has nothing to teach, or zero.
+  const resp::SlotTable::Node* Find(NodeId node) const;
+  // Of a slot table that has nothing to teach, or zero.
   uint64_t digest() const { return digest_; }
 
-  // Takes what is new in the chart of `source`.
-  void Learn(resp::Chart chart, uint64_t digest, NodeId source, Instant now);
+  // Takes what is new in the slot table of `source`.
+  void Learn(resp::SlotTable slot_table, uint64_t digest, NodeId source, Instant now);
 
   // A backup has refused a read, so for a while the shard's reads go to its owner.
   void ShunBackups(ShardId shard, Instant now);
@@ -31,7 +31,7 @@ class RoutingTable {
     Instant shunned_until;
   };
 
-  resp::Chart chart_;
+  resp::SlotTable slot_table_;
   std::vector<Notes> notes_;
   uint64_t digest_ = 0;
 };

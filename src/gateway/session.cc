@@ -16,12 +16,12 @@ constexpr Duration kLongestTurn = 2ms;
 
 }  // namespace
 
-Session::Session(Context& context, SessionId id, Accounts& accounts, LocalCommands& local,
+Session::Session(Context& context, SessionId id, LinkPools& link_pools, LocalCommands& local,
                  std::unique_ptr<Stream> stream, const ConnectionState& state)
     : context_(context),
       id_(id),
       stream_(std::move(stream)),
-      dispatcher_(context, id, accounts, local, state, *stream_),
+      dispatcher_(context, id, link_pools, local, state, *stream_),
       trusted_at_(context.now),
       progress_at_(context.now) {
   ++context_.shared.connections;
@@ -30,7 +30,7 @@ Session::Session(Context& context, SessionId id, Accounts& accounts, LocalComman
   stream_->SetHandler(this);
 }
 
-std::unique_ptr<Stream> Session::Detach(Trail::End end) {
+std::unique_ptr<Stream> Session::Detach(ConnectionTracker::End end) {
   if (!stream_) return nullptr;
   --context_.shared.connections;
   queue_.Clear();
@@ -38,7 +38,7 @@ std::unique_ptr<Stream> Session::Detach(Trail::End end) {
   output_.Clear();
   pinned_.Clear();
   context_.now = context_.runtime.Now();
-  dispatcher_.trail().OnEnd(flow(), end);
+  dispatcher_.connection_tracker().OnEnd(flow(), end);
   dispatcher_.Abandon();
   context_.switchboard.Wake(id_);
   return std::move(stream_);
@@ -56,8 +56,8 @@ size_t Session::OnInput(const Bytes& input) {
   if (dropping_ && idle()) dropping_ = false;
   input_.Clear();
   if (const uint64_t received = consumed_ + input.size(); received > received_) {
-    dispatcher_.trail().OnInput(received, consumed_ == received_ && dispatcher_.at_rest());
-    dispatcher_.gate().OnInput();
+    dispatcher_.connection_tracker().OnInput(received, consumed_ == received_ && dispatcher_.at_rest());
+    dispatcher_.quarantine_check().OnInput();
     orders().outage_clock().OnArrival(received, context_.now);
     if (AwaitsProof() && consumed_ == received_) NoteReading();
     dispatcher_.bars().OnInput();
@@ -72,10 +72,10 @@ size_t Session::OnInput(const Bytes& input) {
   }
   closing_ |= dispatcher_.card().killed();
   const size_t consumed = closing_ ? 0 : Consume(input);
-  using enum resp::Door::Stop;
+  using enum resp::AdmissionQueue::Stop;
   const bool waits = paused_ && !closing_ && heir_ == nullptr && !OutputFull();
-  // In an overload every connection stalls, and so makes its sender's others wait at the gate.
-  const bool has_room = orders().has_room() && !dispatcher_.gate().waiting();
+  // In an overload every connection stalls, and so makes its sender's others wait at the quarantine check.
+  const bool has_room = orders().has_room() && !dispatcher_.quarantine_check().waiting();
   queue_.OnConsumed(input.size(), consumed,
                     !waits                                             ? kNone
                     : has_room || dispatcher_.client().has_scan_rate() ? kOwnCommand
@@ -143,14 +143,15 @@ bool Session::AwaitsProof() const {
 }
 
 void Session::NoteReading() {
-  if (const std::optional<uint64_t> read = dispatcher_.trail().RepliesRead()) dispatcher_.bars().OnRead(*read);
+  if (const std::optional<uint64_t> read = dispatcher_.connection_tracker().RepliesRead())
+    dispatcher_.bars().OnRead(*read);
 }
 
 void Session::NoteQuiet() {
   const bool whole = consumed_ == received_;
   if (!AwaitsProof() || parser_.skipping() || stream_->queued_bytes() > 0) return;
   if (!whole && !(in_a_command_ && dispatcher_.HasOutlastedFence())) return;
-  if (context_.shared.lookout->HasInput(*stream_)) return;
+  if (context_.shared.socket_inspector->HasInput(*stream_)) return;
   whole ? dispatcher_.bars().OnQuiet(orders().written_replies().all) : dispatcher_.bars().OnQuietInACommand();
 }
 
@@ -174,16 +175,17 @@ void Session::LookLater() {
 
 void Session::ReleaseReplies() {
   const bool goes_on = call_.GoesOn(
-      {dispatcher_.idle(), consumed_ == received_ || closing_, paused_ || dispatcher_.has_errand()},
-      context_.options.deadline, context_.now, [this] { return context_.shared.lookout->HasInput(*stream_); });
-  const bool only_slow = !dispatcher_.trail().listening() && call_.IsOnlySlow(orders().outage_at(), context_.now);
+      {dispatcher_.idle(), consumed_ == received_ || closing_, paused_ || dispatcher_.has_local_task()},
+      context_.options.deadline, context_.now, [this] { return context_.shared.socket_inspector->HasInput(*stream_); });
+  const bool only_slow =
+      !dispatcher_.connection_tracker().listening() && call_.IsOnlySlow(orders().outage_at(), context_.now);
   if (goes_on && !only_slow && !input_ended_ && !dropping_ && orders().HasRoomToKeep())
     return context_.switchboard.LookAgain(id_);
   if (goes_on && !input_ended_) call_.Expose();
   orders().outlet().Release(stream_.get());
 }
 
-Trail::Flow Session::flow() const { return {idle(), consumed_ == received_, paused_, closing_}; }
+ConnectionTracker::Flow Session::flow() const { return {idle(), consumed_ == received_, paused_, closing_}; }
 
 bool Session::Run(std::string_view text, const Bytes& input) {
   const resp::Args args = context_.words.args;
@@ -199,7 +201,7 @@ bool Session::Run(std::string_view text, const Bytes& input) {
     if (!dispatcher_.Dispatch(args, encoded.view(), encoded)) return false;
   }
   closing_ = dispatcher_.client().quit;
-  if (closing_ && resp::Is(args[0], "quit")) dispatcher_.trail().OnQuit();
+  if (closing_ && resp::Is(args[0], "quit")) dispatcher_.connection_tracker().OnQuit();
   if (context_.reads + context_.writes == for_nodes && !dropping_ && !dispatcher_.in_transaction()) YieldIfLong();
   return true;
 }
@@ -231,14 +233,15 @@ bool Session::HasRoom() const { return dropping_ || (!releasing() && !OutputFull
 
 bool Session::ReadsAhead() const {
   const bool awaits_client = OutputFull() || (heir_ != nullptr && output_.bytes() > 0);
-  return (awaits_client || queue_.ReadsAhead() || !dispatcher_.bars().empty() || dispatcher_.trail().listening()) &&
+  return (awaits_client || queue_.ReadsAhead() || !dispatcher_.bars().empty() ||
+          dispatcher_.connection_tracker().listening()) &&
          !dropping_ && dispatcher_.is_trusted() && input_.bytes() < resp::kMaxReadAheadBytes &&
          context_.request_bytes < context_.most_bytes / 2;
 }
 
 // What was read ahead is offered again only at the end of a pause.
 void Session::Resume() {
-  dispatcher_.trail().OnResume(flow());
+  dispatcher_.connection_tracker().OnResume(flow());
   paused_ = false;
   stream_->PauseInput(true);
   stream_->PauseInput(false);
@@ -264,8 +267,8 @@ bool Session::OnInputEnd() {
   context_.now = context_.runtime.Now();
   input_ended_ = true;
   closing_ |= !paused_;
-  dispatcher_.trail().OnHangUp(flow());
-  if ((paused_ || !dispatcher_.idle()) && !dispatcher_.trail().ReadsOn()) orders().Hurry();
+  dispatcher_.connection_tracker().OnHangUp(flow());
+  if ((paused_ || !dispatcher_.idle()) && !dispatcher_.connection_tracker().ReadsOn()) orders().Hurry();
   context_.switchboard.Wake(id_);
   return true;
 }
@@ -274,9 +277,9 @@ void Session::Step(bool news) {
   dispatcher_.Advance(stream_.get(), news);
   if (!stream_) return;
   if (orders().outlet().kept_from()) ReleaseReplies();
-  Trail& trail = dispatcher_.trail();
-  trail.Watch(flow());
-  if (trail.gone()) return Detach().reset();
+  ConnectionTracker& connection_tracker = dispatcher_.connection_tracker();
+  connection_tracker.Watch(flow());
+  if (connection_tracker.gone()) return Detach().reset();
   if (!dispatcher_.bars().empty()) SeekProof();
   KeepBeat();
   may_leave_ = heir_ != nullptr && (!orders().outlet().kept_from() || call_.streams()) && dispatcher_.MayLeave();
@@ -300,14 +303,14 @@ void Session::Step(bool news) {
   closing_ |= dispatcher_.card().killed() || dispatcher_.client().quit;
   if (closing_) {
     // Input that reaches a closed socket makes the kernel throw away the replies that it still holds.
-    if (idle() && !trail.AwaitsReset() &&
-        ((input_ended_ && trail.settled()) || !dispatcher_.has_permit() || stream_->delivered()))
+    if (idle() && !connection_tracker.AwaitsReset() &&
+        ((input_ended_ && connection_tracker.settled()) || !dispatcher_.has_permit() || stream_->delivered()))
       Detach();
   } else if (releasing() && (dropping_ ? idle() : !owes_replies()) && dispatcher_.ReadyToLeave()) {
     ConnectionState state = dispatcher_.Export();
     stream_->SetHandler(nullptr);
     stream_->PauseInput(false);
-    (*heir_)(Detach(Trail::End::kHandedOn), std::move(state));
+    (*heir_)(Detach(ConnectionTracker::End::kHandedOn), std::move(state));
   } else if (paused_ && HasRoom() && !MustWait()) {
     Resume();
   } else if (paused_) {
@@ -317,8 +320,8 @@ void Session::Step(bool news) {
 
 void Session::TickOften() {
   if (!stream_) return;
-  dispatcher_.trail().Tick(flow());
-  if (call_.MustClose(orders().outage_at(), context_.now) && dispatcher_.trail().listening() &&
+  dispatcher_.connection_tracker().Tick(flow());
+  if (call_.MustClose(orders().outage_at(), context_.now) && dispatcher_.connection_tracker().listening() &&
       stream_->queued_bytes() == 0) {
     context_.runtime.Count("gateway.pipeline_cut_off");
     return Detach().reset();
@@ -333,7 +336,7 @@ void Session::Tick() {
   if (!stream_) return;
   const Instant now = context_.now;
   if (!dispatcher_.is_stranger()) trusted_at_ = now;
-  dispatcher_.FollowAccount();
+  dispatcher_.FollowLinkPool();
   resp::Card& card = dispatcher_.card();
   card.Tick(input_.bytes(), stream_->queued_bytes());
   if (card.must_close()) return Detach().reset();

@@ -13,12 +13,12 @@ class Session final : StreamHandler {
  public:
   using Heir = Callback<std::unique_ptr<Stream>, ConnectionState>;
 
-  Session(Context& context, SessionId id, Accounts& accounts, LocalCommands& local, std::unique_ptr<Stream> stream,
+  Session(Context& context, SessionId id, LinkPools& link_pools, LocalCommands& local, std::unique_ptr<Stream> stream,
           const ConnectionState& state);
   ~Session() override { Detach(); }
 
-  Orders& orders() { return dispatcher_.orders(); }
-  const Sender& sender() const { return dispatcher_.trail().sender(); }
+  RequestQueue& orders() { return dispatcher_.orders(); }
+  const Sender& sender() const { return dispatcher_.connection_tracker().sender(); }
   // Null once the client is gone.
   const Stream* stream() const { return stream_.get(); }
   bool idle() const { return !owes_replies() && (!stream_ || (dropped_ == 0 && stream_->queued_bytes() == 0)); }
@@ -26,7 +26,7 @@ class Session final : StreamHandler {
   // `heir` gets the connection once it is idle, and must last until then.
   void Release(Heir& heir);
 
-  // Does whatever has become possible. `news` says that a link or the chart has changed.
+  // Does whatever has become possible. `news` says that a link or the slot table has changed.
   void Step(bool news);
   // Called about once a second, for the timeouts.
   void Tick();
@@ -37,7 +37,7 @@ class Session final : StreamHandler {
   size_t OnInput(const Bytes& input) override;
   void OnDrained() override;
   bool OnInputEnd() override;
-  void OnClosed(const Error& /*why*/) override { Detach(Trail::End::kFailed); }
+  void OnClosed(const Error& /*why*/) override { Detach(ConnectionTracker::End::kFailed); }
 
   // Returns how much it has taken.
   size_t Consume(const Bytes& input);
@@ -50,14 +50,15 @@ class Session final : StreamHandler {
   bool owes_replies() const { return !dispatcher_.idle() || dispatcher_.orders().outlet().kept_from(); }
   // Lets the replies go that the outlet need keep no longer.
   void ReleaseReplies();
-  Trail::Flow flow() const;
+  ConnectionTracker::Flow flow() const;
   // Returns false if the command must wait.
   bool Run(std::string_view text, const Bytes& input);
   void Refuse(std::string_view error);
   // The rest of a refused command must be skipped by the process that has seen its start.
   bool releasing() const { return may_leave_ && !parser_.skipping(); }
   bool MustWait() {
-    return yields_ || dispatcher_.AwaitsLogin() || dispatcher_.trail().Hesitates() || dispatcher_.gate().Waits();
+    return yields_ || dispatcher_.AwaitsLogin() || dispatcher_.connection_tracker().Hesitates() ||
+           dispatcher_.quarantine_check().Waits();
   }
   void YieldIfLong();
   bool HasRoom() const;
@@ -66,14 +67,14 @@ class Session final : StreamHandler {
   bool ReadsAhead() const;
   void KeepBeat();
   void Resume();
-  std::unique_ptr<Stream> Detach(Trail::End end = Trail::End::kClosed);
+  std::unique_ptr<Stream> Detach(ConnectionTracker::End end = ConnectionTracker::End::kClosed);
 
   Context& context_;
   const SessionId id_;
   std::unique_ptr<Stream> stream_;
   Dispatcher dispatcher_;
   resp::Parser parser_;
-  resp::Door::Queue queue_{context_.door};
+  resp::AdmissionQueue::Queue queue_{context_.door};
   Heir* heir_ = nullptr;
   bool may_leave_ = false;
 

@@ -8,12 +8,12 @@
 #include <string_view>
 
 #include "base/units.h"
-#include "gateway/crash_search.h"
 #include "gateway/cursors.h"
-#include "gateway/fences.h"
-#include "gateway/lookout.h"
 #include "gateway/node_addresses.h"
 #include "gateway/positions.h"
+#include "gateway/quarantine/crash_search.h"
+#include "gateway/quarantine/sender_quarantine.h"
+#include "gateway/quarantine/socket_inspector.h"
 #include "resp/commands/keyless.h"
 
 namespace tercet::gateway {
@@ -44,8 +44,9 @@ struct Shared {
   Positions& positions = *kept_positions;
   Cursors cursors{id};
   NodeAddresses node_addresses;
-  std::shared_ptr<Fences> fences = std::make_shared<Fences>();  // These two are set before any thread starts.
-  std::shared_ptr<Lookout> lookout = std::make_shared<Lookout>();
+  std::shared_ptr<SenderQuarantine> fences =
+      std::make_shared<SenderQuarantine>();  // These two are set before any thread starts.
+  std::shared_ptr<SocketInspector> socket_inspector = std::make_shared<SocketInspector>();
   resp::Activity activity;
   std::atomic<uint64_t> connections = 0;
   std::atomic<uint64_t> connections_received = 0;  // Also the id of the newest client.

@@ -58,13 +58,13 @@ Question About(std::string command, Place place, const std::vector<std::string>&
 // Any node can give a page, but it asks the owner for a shard that it lacks.
 void AskForPage(Question question, Caller& caller, Callback<Bytes> done) {
   const uint64_t shard = resp::ParseUnsigned(question.words[1]).value_or(UINT64_MAX);
-  if (caller.client().backups_only() && shard < caller.chart().shards.size())
+  if (caller.client().backups_only() && shard < caller.slot_table().shards.size())
     question.shard = static_cast<ShardId>(shard);
   caller.Ask(std::move(question), std::move(done));
 }
 
 // `begin` starts the reply, and what the page has found ends it.
-Errand Fetch(Question question, Caller& caller, Callback<const std::optional<Place>&, resp::Reply&> begin) {
+LocalTask Fetch(Question question, Caller& caller, Callback<const std::optional<Place>&, resp::Reply&> begin) {
   question.protocol = caller.client().protocol;
   return [&caller, question = std::move(question), begin = std::move(begin)](Callback<resp::Reply> done) mutable {
     AskForPage(std::move(question), caller,
@@ -81,11 +81,11 @@ Errand Fetch(Question question, Caller& caller, Callback<const std::optional<Pla
 
 void Scan(uint64_t cursor, const std::vector<std::string>& options, Caller& caller, Cursors& cursors,
           Callback<resp::Reply> done) {
-  std::optional<Place> place = cursors.Find(cursor, caller.chart().shards.size());
+  std::optional<Place> place = cursors.Find(cursor, caller.slot_table().shards.size());
   if (!place) return done(ErrorFor(caller, resp::kLostWalk));
   const auto begin = [&cursors, &caller, cursor](const std::optional<Place>& rest, resp::Reply& reply) {
     reply.Array(2);
-    reply.Bulk(std::to_string(rest ? cursors.Save(*rest, cursor, caller.chart().shards.size()) : 0));
+    reply.Bulk(std::to_string(rest ? cursors.Save(*rest, cursor, caller.slot_table().shards.size()) : 0));
   };
   Fetch(About("SCANFROM", std::move(*place), options), caller, begin)(std::move(done));
 }
@@ -97,13 +97,14 @@ class Tally {
 
   Instant moved_at() const { return moved_at_; }
 
-  // The first answer brings the chart, if there was none.
+  // The first answer brings the slot table, if there was none.
   void Continue() {
     moved_at_ = runtime_.Now();
-    const size_t shards = std::max<size_t>(caller_.chart().shards.size(), 1);
+    const size_t shards = std::max<size_t>(caller_.slot_table().shards.size(), 1);
     while (error_.empty() && under_way_ < kShardsCountedAtOnce && begun_ < shards) Ask({begun_++});
     if (under_way_ > 0) return;
-    if (error_.empty() && caller_.chart().shards.empty()) error_ = "ERR no node has told the gateway of the shards";
+    if (error_.empty() && caller_.slot_table().shards.empty())
+      error_ = "ERR no node has told the gateway of the shards";
     done_(error_.empty() ? Result<KeyCount>(count_) : Fail(Code::kUnavailable, error_));
   }
 
@@ -145,14 +146,16 @@ bool MayShare(const resp::Client& one, const resp::Client& other) {
 
 }  // namespace
 
-std::variant<resp::Reply, Errand> Walk(resp::Verb verb, resp::Args args, Caller& caller, Cursors& cursors) {
+std::variant<resp::Reply, LocalTask> Walk(resp::Verb verb, resp::Args args, Caller& caller, Cursors& cursors) {
   if (verb != resp::Verb::kScan) return Fetch({{args.begin(), args.end()}}, caller, resp::ReplyPlace);
   const std::optional<uint64_t> cursor = resp::ParseUnsigned(args[1]);
   if (!cursor) return ErrorFor(caller, resp::kInvalidCursor);
   return [&caller, &cursors, cursor = *cursor,
           options = std::vector<std::string>(args.begin() + 2, args.end())](Callback<resp::Reply> done) {
-    if (cursor == 0 || !caller.chart().shards.empty()) return Scan(cursor, options, caller, cursors, std::move(done));
-    // A cursor is read by the number of shards. Asking past the last one waits for the chart, and costs nothing more.
+    if (cursor == 0 || !caller.slot_table().shards.empty())
+      return Scan(cursor, options, caller, cursors, std::move(done));
+    // A cursor is read by the number of shards. Asking past the last one waits for the slot table, and costs nothing
+    // more.
     caller.Ask(About("SCANFROM", {kSlotCount - 1}, options),
                [&caller, &cursors, cursor, options, done = std::move(done)](const Bytes& reply) mutable {
                  if (const Page page = ParsePage(reply); !page.error.empty()) return done(ErrorFor(caller, page.error));
@@ -172,7 +175,7 @@ struct KeyCounts::Asker {
 KeyCounts::KeyCounts(Runtime& runtime, Duration patience)
     : runtime_(runtime), patience_(patience), advance_(runtime, [this] { Advance(); }) {}
 
-Errand KeyCounts::Count(Caller& caller, Function<resp::Reply(KeyCount)> format) {
+LocalTask KeyCounts::Count(Caller& caller, Function<resp::Reply(KeyCount)> format) {
   return [this, asker = std::make_shared<Asker>(Asker{caller, std::move(format)})](Callback<resp::Reply> done) {
     asker->done = std::move(done);
     askers_.push_back(asker);

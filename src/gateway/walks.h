@@ -12,7 +12,7 @@
 namespace tercet::gateway {
 
 // SCAN, SCANFROM, COUNTFROM or EXPORTFROM.
-std::variant<resp::Reply, Errand> Walk(resp::Verb verb, resp::Args args, Caller& caller, Cursors& cursors);
+std::variant<resp::Reply, LocalTask> Walk(resp::Verb verb, resp::Args args, Caller& caller, Cursors& cursors);
 
 struct KeyCount {
   uint64_t keys = 0;
@@ -27,7 +27,7 @@ class KeyCounts {
   KeyCounts(Runtime& runtime, Duration patience);
 
   // `format` makes the reply, unless that is an error.
-  Errand Count(Caller& caller, Function<resp::Reply(KeyCount)> format);
+  LocalTask Count(Caller& caller, Function<resp::Reply(KeyCount)> format);
 
  private:
   struct Asker;
@@ -38,7 +38,7 @@ class KeyCounts {
 
   Runtime& runtime_;
   const Duration patience_;
-  std::vector<std::weak_ptr<Asker>> askers_;  // In order of arrival. Their errands own them.
+  std::vector<std::weak_ptr<Asker>> askers_;  // In order of arrival. Their local tasks own them.
   Deferred advance_;
   std::optional<Ticker> ticker_;  // While there are any. It notices that a count has lost its client.
 };

@@ -19,30 +19,31 @@ Logs::Logs(Runtime& runtime, const Settings& settings, Peers& peers, const Clust
       listener_(listener),
       store_(runtime, settings, [this](ShardId shard, bool damage) { Of(shard).OnStoreChanged(damage); }),
       outbox_(runtime, peers),
-      echoes_(runtime, outbox_,
-              {[this](const Echoes::Wait& wait, const Process& from, uint64_t stamp) {
-                 if (Leader* leader = LeaderOf(wait)) leader->OnEcho(wait.round, from, stamp);
-               },
-               [this](const Echoes::Wait& wait) {
-                 if (Leader* leader = LeaderOf(wait)) leader->OnEchoOverdue(wait.round);
-               }}),
+      read_index_(runtime, outbox_,
+                  {[this](const ReadIndex::Wait& wait, const Process& from, uint64_t stamp) {
+                     if (Leader* leader = LeaderOf(wait)) leader->OnEcho(wait.round, from, stamp);
+                   },
+                   [this](const ReadIndex::Wait& wait) {
+                     if (Leader* leader = LeaderOf(wait)) leader->OnEchoOverdue(wait.round);
+                   }}),
       fetcher_(runtime, peers, store_, map),
       marks_(runtime, map, identity, [this] { return Commits(); }),
-      context_{runtime, peers, map, store_, outbox_, echoes_, fetcher_, marks_, listener},
+      context_{runtime, peers, map, store_, outbox_, read_index_, fetcher_, marks_, listener},
       sequencer_(context_, listener),
       receiver_(context_, sequencer_, [this](ShardId shard) -> ShardLog& { return Of(shard); }),
-      courier_(context_, [this] { return Joined(); }),
+      gossip_(context_, [this] { return Joined(); }),
       roll_call_(
           peers, context_.epochs_stamp, [this](const Process& owner) { return RollOf(owner); },
           [this] { return MembersLed(); }),
-      lookout_(context_,
-               [this](NodeId from, const ShardEpoch& successor) {
-                 if (ShardLog* log = shards_.Find(successor.shard)) log->OnKeeperPromised(from, successor.epoch);
-               }),
+      successor_probe_(context_,
+                       [this](NodeId from, const ShardEpoch& successor) {
+                         if (ShardLog* log = shards_.Find(successor.shard))
+                           log->OnKeeperPromised(from, successor.epoch);
+                       }),
       ticker_(runtime, kTick, [this] { Tick(); }),
       leftover_ticker_(runtime, kLeftoverTick, [this] { OfferLeftovers(); }) {
   store_.OnSynced([this](std::span<const LogStore::Place> synced) {
-    courier_.OnNews();
+    gossip_.OnNews();
     receiver_.OnSynced(synced);
   });
   peers.On<LogFrame>([this](const Process& from, const LogFrame& frame) { OnFrame(from, frame); });
@@ -73,7 +74,7 @@ Result<bool> Logs::Recover() {
 ShardLog& Logs::Of(ShardId shard) { return shards_.Get(shard, context_, sequencer_, shard, listener_); }
 
 void Logs::Prefetch(ShardId shard, int step) const {
-  if (step == 0) PrefetchBytes(&context_.tracks[shard], sizeof(Track));
+  if (step == 0) PrefetchBytes(&context_.tracks[shard], sizeof(LogProgress));
   listener_.Prefetch(shard, step);
   if (step < 2) store_.Prefetch(shard, step);
 }
@@ -105,9 +106,9 @@ void Logs::OnMapChanged(const std::vector<ShardId>& changed) {
   }
 }
 
-Leader* Logs::LeaderOf(const Echoes::Wait& wait) {
-  const Track& track = context_.tracks[wait.shard];
-  return track.epoch == wait.epoch ? track.lead.leader : nullptr;
+Leader* Logs::LeaderOf(const ReadIndex::Wait& wait) {
+  const LogProgress& progress = context_.tracks[wait.shard];
+  return progress.epoch == wait.epoch ? progress.lead.leader : nullptr;
 }
 
 void Logs::OnFrame(const Process& from, const LogFrame& frame) {
@@ -120,20 +121,20 @@ void Logs::OnFrame(const Process& from, const LogFrame& frame) {
     if (ack.shard < kSlotCount) Of(ack.shard).OnAck(from, ack);
   }
   if (frame.question != 0) outbox_.Send(from.node, LogEcho{from.incarnation, frame.question, context_.epochs_stamp});
-  if (frame.echo && frame.echo->asker == context_.peers.self().incarnation) echoes_.OnEcho(from, *frame.echo);
+  if (frame.echo && frame.echo->asker == context_.peers.self().incarnation) read_index_.OnEcho(from, *frame.echo);
 }
 
 void Logs::PumpAll() {
   shards_.ForEach([](ShardId, ShardLog& log) { log.Pump(); });
 }
 
-void Logs::AskOwner(ShardId shard, Callback<Result<Standing>> done) {
+void Logs::AskOwner(ShardId shard, Callback<Result<EpochStatus>> done) {
   const ClusterMap& map = context_.map;
   const bool known = shard < map.shards.size() && map.shards[shard].active;
   const NodeId owner = known ? map.shards[shard].active->owner().node : context_.peers.self().node;
   const AskStanding ask{shard, store_.HasRecords(shard) ? Of(shard).promised() : Epoch{}, context_.peers.self().node};
   CallOrRelay(context_.peers, map, owner, ask, kLeftoverTick,
-              [done = std::move(done)](Result<Standing> standing) mutable {
+              [done = std::move(done)](Result<EpochStatus> standing) mutable {
                 if (standing && standing->lineage.spans.empty())
                   standing = Fail(Code::kCorrupt, "a standing has no lineage");
                 done(std::move(standing));
@@ -143,7 +144,7 @@ void Logs::AskOwner(ShardId shard, Callback<Result<Standing>> done) {
 void Logs::OfferLeftovers() {
   shards_.ForEach([this](ShardId shard, ShardLog& log) {
     if (!log.leftover() && !log.stranded()) return;
-    AskOwner(shard, life_.Bind([&log](const Result<Standing>& standing) {
+    AskOwner(shard, life_.Bind([&log](const Result<EpochStatus>& standing) {
       if (standing) log.OnStanding(*standing);
     }));
   });
@@ -195,7 +196,7 @@ std::vector<const Placement*> Logs::Joined() const {
 std::vector<ShardCommit> Logs::Commits() {
   std::vector<ShardCommit> commits;
   for (const ShardId shard : shards_.ids()) {
-    const Reached reached = ReachedIn(shard);
+    const CommitPoint reached = ReachedIn(shard);
     if (reached.index == 0) continue;
     store_.NoteCommit(shard, reached);
     commits.push_back({shard, reached});
@@ -228,7 +229,7 @@ std::vector<ShardReport> Logs::ReportsOf(const std::set<ShardId>& shards) const 
   return reports;
 }
 
-Reached Logs::ReachedIn(ShardId shard) const {
+CommitPoint Logs::ReachedIn(ShardId shard) const {
   ShardLog* log = shards_.Find(shard);
   const Follower* follower = log != nullptr ? log->follower() : nullptr;
   if (follower != nullptr && follower->commit() != 0) return {follower->epoch(), follower->commit()};

@@ -4,10 +4,10 @@
 #include <span>
 
 #include "base/settings.h"
+#include "log/epoch/roll_call.h"
+#include "log/epoch/successor_probe.h"
+#include "log/epoch/watermark_gossip.h"
 #include "log/receiver.h"
-#include "log/recovery/lookout.h"
-#include "log/recovery/mark_courier.h"
-#include "log/recovery/roll_call.h"
 #include "log/replication/stages.h"
 #include "log/shard_log.h"
 #include "log/wal/identity.h"
@@ -49,14 +49,14 @@ class Logs {
   }
 
   // Asks the shard's owner, as the map names it.
-  void AskOwner(ShardId shard, Callback<Result<Standing>> done);
+  void AskOwner(ShardId shard, Callback<Result<EpochStatus>> done);
 
   std::vector<ShardReport> Reports() const { return ReportsOf(stood_for_); }
   // Those of the shards whose phase has changed since the last call. A round adds all the others. Thousands would hold
   // up the loop, so they go a part at a time, and the listener is told when the next is due.
   std::vector<ShardReport> TakeNews(bool begins_round);
   // The furthest commit that this node has heard of, or remembers.
-  Reached ReachedIn(ShardId shard) const;
+  CommitPoint ReachedIn(ShardId shard) const;
   std::vector<KnownEpoch> KnownEpochs() const;
   // Every proposal that has sealed this node, and is later than the active epoch that it knows.
   std::vector<KnownEpoch> KnownProposals() const;
@@ -67,13 +67,13 @@ class Logs {
   UnixMs SecondBegunIn(ShardId shard) const { return context_.tracks[shard].second; }
   LogStore& store() { return store_; }
   Fetcher& fetcher() { return fetcher_; }
-  const MarkBook& marks() const { return marks_; }
+  const WatermarkStore& marks() const { return marks_; }
   // As RollCall::Confirm.
   void Confirm(const std::vector<ShardEpoch>& epochs, Duration timeout, Callback<Result<>> done);
 
  private:
   void Prefetch(ShardId shard, int step) const;
-  Leader* LeaderOf(const Echoes::Wait& wait);
+  Leader* LeaderOf(const ReadIndex::Wait& wait);
   void OnFrame(const Process& from, const LogFrame& frame);
   void Tick();
   std::vector<ShardReport> ReportsOf(const std::set<ShardId>& shards) const;
@@ -87,15 +87,15 @@ class Logs {
   LogListener& listener_;
   LogStore store_;
   Outbox outbox_;
-  Echoes echoes_;
+  ReadIndex read_index_;
   Fetcher fetcher_;
-  MarkBook marks_;
+  WatermarkStore marks_;
   LogContext context_;
   Sequencer sequencer_;
   Receiver receiver_;
-  MarkCourier courier_;
+  WatermarkGossip gossip_;
   RollCall roll_call_;
-  Lookout lookout_;
+  SuccessorProbe successor_probe_;
   ByShard<ShardLog> shards_;
   std::set<ShardId> restless_;   // Those that get every tick.
   std::set<ShardId> stood_for_;  // No others have anything to report.

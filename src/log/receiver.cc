@@ -23,13 +23,14 @@ void Receiver::OnRecords(const Process& from, const LogFrame& frame) {
   if (!Parse(frame)) context_.runtime.Count("log.bad_record_received");
   const auto fetch = [this](const Arrival& arrival, int step) {
     const ShardId shard = arrival.record.shard();
-    const Track& track = context_.tracks[shard];
-    if (step == 0) return PrefetchBytes(&track, offsetof(Track, lead));
+    const LogProgress& track = context_.tracks[shard];
+    if (step == 0) return PrefetchBytes(&track, offsetof(LogProgress, lead));
     if (step <= 2 && track.votes()) context_.store.Prefetch(shard, step - 1);
     track.PrefetchConsumer(step - 1);
   };
   context_.store.wal().AtPace(frame.pace(), [&] {
-    InStages(std::span(arrivals_), 1 + Track::kConsumerSteps, fetch, [&](Arrival& arrival) { Take(from, arrival); });
+    InStages(std::span(arrivals_), 1 + LogProgress::kConsumerSteps, fetch,
+             [&](Arrival& arrival) { Take(from, arrival); });
   });
   arrivals_.clear();
 }
@@ -38,8 +39,8 @@ void Receiver::Take(const Process& from, Arrival& arrival) {
   auto& [record, run, progress] = arrival;
   const ShardId shard = record.shard();
   const LogIndex index = record.index();
-  Track& track = context_.tracks[shard];
-  const bool next = track.part != Track::Part::kNone && track.part != Track::Part::kOwner &&
+  LogProgress& track = context_.tracks[shard];
+  const bool next = track.part != LogProgress::Part::kNone && track.part != LogProgress::Part::kOwner &&
                     record.epoch() == track.epoch && index == track.last + 1;
   const bool plain = record.kind() == RecordKind::kWrites && track.commit != 0 && progress.covered <= track.covered &&
                      progress.commit <= index;
@@ -64,14 +65,14 @@ void Receiver::Take(const Process& from, Arrival& arrival) {
 void Receiver::OnSynced(std::span<const LogStore::Place> synced) {
   InStages(
       synced, 1,
-      [this](const LogStore::Place& place, int) { PrefetchBytes(&context_.tracks[place.shard], sizeof(Track)); },
+      [this](const LogStore::Place& place, int) { PrefetchBytes(&context_.tracks[place.shard], sizeof(LogProgress)); },
       [this](const LogStore::Place& place) { OnSynced(place); });
   sequencer_.CommitRipe();
 }
 
 void Receiver::OnSynced(const LogStore::Place& place) {
-  Track& track = context_.tracks[place.shard];
-  const bool owns = track.part == Track::Part::kOwner;
+  LogProgress& track = context_.tracks[place.shard];
+  const bool owns = track.part == LogProgress::Part::kOwner;
   const bool next =
       track.votes() && place.epoch == track.epoch && place.index == track.held + 1 && track.stored == track.last;
   if (!next || (!owns && context_.store.wal().room().spent)) return log_of_(place.shard).OnStoreChanged(false);
@@ -85,7 +86,7 @@ void Receiver::OnSynced(const LogStore::Place& place) {
 
 void Receiver::OnHelds(const Process& from, std::span<const Held> helds) {
   const auto fetch = [this](const Held& held, int) {
-    if (held.shard < kSlotCount) PrefetchBytes(&context_.tracks[held.shard], sizeof(Track));
+    if (held.shard < kSlotCount) PrefetchBytes(&context_.tracks[held.shard], sizeof(LogProgress));
   };
   InStages(helds, 1, fetch, [&](const Held& held) {
     if (held.shard < kSlotCount && context_.tracks[held.shard].epoch == Epoch{held.epoch_number, held.epoch_nonce})
@@ -95,7 +96,7 @@ void Receiver::OnHelds(const Process& from, std::span<const Held> helds) {
 }
 
 void Receiver::OnHeld(ShardId shard, const Process& member, LogIndex index) {
-  const Track& track = context_.tracks[shard];
+  const LogProgress& track = context_.tracks[shard];
   if (track.lead.leader == nullptr) return;
   sequencer_.Count(shard, member, index);
   if (!track.serves()) track.lead.leader->NoteIfOpened();

@@ -1,6 +1,6 @@
 #include "log/shard_log.h"
 
-#include "log/recovery/salvage_mark.h"
+#include "log/epoch/salvage_mark.h"
 
 namespace tercet {
 namespace {
@@ -13,7 +13,7 @@ constexpr Duration kSecondLookAfter = 1s;
 ShardLog::ShardLog(LogContext& context, Sequencer& sequencer, ShardId shard, LogListener& listener)
     : context_(context),
       sequencer_(sequencer),
-      track_(context.tracks[shard]),
+      progress_(context.tracks[shard]),
       shard_(shard),
       listener_(listener),
       fed_(context.runtime.Now()) {
@@ -25,20 +25,20 @@ ShardLog::ShardLog(LogContext& context, Sequencer& sequencer, ShardId shard, Log
 void ShardLog::SetConsumer(Consumer* consumer) {
   log_reader_ =
       consumer != nullptr ? std::make_unique<LogReader>(context_, shard_, *consumer, [this] { Pump(); }) : nullptr;
-  track_.consumer = consumer;
-  track_.reader_idle = true;
+  progress_.consumer = consumer;
+  progress_.reader_idle = true;
 }
 
 void ShardLog::Offer(const Record& record) {
   if (!log_reader_ || follower_->sealed()) return;
   log_reader_->Offer(record, *follower_);
-  track_.reader_idle = false;
+  progress_.reader_idle = false;
 }
 
 void ShardLog::Pump() {
   if (!log_reader_ || !follower_) return;
   log_reader_->Pump(*follower_);
-  track_.reader_idle = log_reader_->idle();
+  progress_.reader_idle = log_reader_->idle();
 }
 
 void ShardLog::TellNews() {
@@ -249,7 +249,7 @@ void ShardLog::OnAppend(const Process& from, const Append& append) {
 
 void ShardLog::OnAppend(const Process& from, const Append& append, const Record* record) {
   const bool bad_record = record != nullptr && (record->kind() == RecordKind::kMemory || record->index() > append.last);
-  if (bad_record || !Track::InOrder(append.covered, append.commit, append.last))
+  if (bad_record || !LogProgress::InOrder(append.covered, append.commit, append.last))
     return context_.runtime.Count("log.bad_record_received");
   if (!follower_ || follower_->epoch() != append.epoch) {
     if (record != nullptr && record->kind() == RecordKind::kOpen) {
@@ -262,7 +262,7 @@ void ShardLog::OnAppend(const Process& from, const Append& append, const Record*
       return;
     }
   }
-  if (track_.part == Track::Part::kOwner) return context_.runtime.Count("log.bad_record_received");
+  if (progress_.part == LogProgress::Part::kOwner) return context_.runtime.Count("log.bad_record_received");
   if (record != nullptr) Offer(*record);
   Deliver(append, record);
 }
@@ -291,14 +291,15 @@ void ShardLog::OnSeal(const Seal& seal, const Identity& identity, Responder<Seal
 
   const bool went_back = context_.marks.WentBack(seal.member);
   SealReply reply{.promised = seal.proposal.epoch,
-                  .vouches = Contains(identity.incarnations, seal.member) && !went_back,
-                  .fresh = seal.member == context_.peers.self().incarnation,
+                  .same_disk = Contains(identity.incarnations, seal.member) && !went_back,
+                  .same_process = seal.member == context_.peers.self().incarnation,
                   .never_opened = unopened_.contains(seal.epoch),
-                  .finished = Contains(identity.finished, seal.member) && !went_back,
+                  .clean_shutdown = Contains(identity.finished, seal.member) && !went_back,
                   .ended = PositionOf(seal.member, identity.log_ends),
                   .marks = context_.marks.Of(seal.parties),
                   .second = context_.tracks[shard_].second};
-  if (const Reached known = context_.store.KnownCommit(shard_); known.epoch == seal.epoch) reply.commit = known.index;
+  if (const CommitPoint known = context_.store.KnownCommit(shard_); known.epoch == seal.epoch)
+    reply.commit = known.index;
   if (follower_ && follower_->epoch() == seal.epoch) reply.commit = follower_->commit();
   if (led_.epoch == seal.epoch) reply.commit = led_.index;
   auto answer = [this, seal, reply = std::move(reply), respond = std::move(respond)]() mutable {
@@ -332,11 +333,11 @@ void ShardLog::Tick() {
   Reconsider();
 }
 
-Result<Standing> ShardLog::standing() {
+Result<EpochStatus> ShardLog::standing() {
   const Leader* leader = serving();
   if (leader == nullptr) return Fail(Code::kUnavailable, "this node does not serve the shard");
-  return Standing{leader->placement(), leader->opening().lineage, leader->copied() && listener_.FilesFound(shard_),
-                  leader->opening().checkpoint.salvaged, leader->opening().checkpoint.cuts};
+  return EpochStatus{leader->placement(), leader->opening().lineage, leader->copied() && listener_.FilesFound(shard_),
+                     leader->opening().checkpoint.salvaged, leader->opening().checkpoint.cuts};
 }
 
 void ShardLog::OnKeeperPromised(NodeId keeper, Epoch epoch) {
@@ -355,7 +356,7 @@ bool ShardLog::stranded() const {
   return entry.active && !entry.proposal && entry.active->epoch < follower_->epoch();
 }
 
-void ShardLog::OnStanding(const Standing& standing) {
+void ShardLog::OnStanding(const EpochStatus& standing) {
   const Placement& placement = standing.placement;
   // A member that has restarted still vouches for this epoch. And a later epoch may count on what this node holds,
   // though the owner that answered knows nothing of it.

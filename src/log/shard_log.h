@@ -7,7 +7,7 @@
 #include <tuple>
 
 #include "cluster/confirmation.h"
-#include "log/recovery/candidate.h"
+#include "log/epoch/candidate.h"
 #include "log/replication/follower.h"
 #include "log/replication/leader.h"
 #include "log/replication/log_reader.h"
@@ -25,7 +25,7 @@ class ShardLog {
   ShardLog(LogContext& context, Sequencer& sequencer, ShardId shard, LogListener& listener);
 
   // Null unless it leads an epoch that serves.
-  Leader* serving() { return track_.serves() ? leader_.get() : nullptr; }
+  Leader* serving() { return progress_.serves() ? leader_.get() : nullptr; }
   // Null unless it has joined an epoch, which may since have been sealed.
   Follower* follower() { return follower_.get(); }
 
@@ -46,7 +46,7 @@ class ShardLog {
   bool calm() const;
 
   Epoch promised() const;
-  Result<Standing> standing();
+  Result<EpochStatus> standing();
   // A former member may be sealed by a proposal that etcd has forgotten. Only a later epoch can release it.
   void OnKeeperPromised(NodeId keeper, Epoch epoch);
   // Whether it keeps records or proposals although it is no member, and so should ask the owner whether it may drop
@@ -55,7 +55,7 @@ class ShardLog {
   // Whether it follows an epoch that has not become active, and that the map has forgotten for an earlier one. It
   // should then ask the owner too, who makes way for a later epoch.
   bool stranded() const;
-  void OnStanding(const Standing& standing);
+  void OnStanding(const EpochStatus& standing);
 
   // Nothing unless it owns the shard or a proposal for it.
   std::optional<ShardReport> Report();
@@ -81,7 +81,7 @@ class ShardLog {
 
   LogContext& context_;
   Sequencer& sequencer_;
-  Track& track_;
+  LogProgress& progress_;
   const ShardId shard_;
   LogListener& listener_;
   std::unique_ptr<Leader> leader_;
@@ -92,7 +92,7 @@ class ShardLog {
   Epoch last_stood_;                 // No proposal is carried out twice, since that could write an index twice.
   Epoch guessed_;                    // The last that it opened before its seals were answered. See Stand.
   bool may_activate_alone_ = false;  // By the answers to its last seals.
-  Reached led_;                      // The last epoch that it served and no longer does.
+  CommitPoint led_;                  // The last epoch that it served and no longer does.
   std::set<Epoch> unopened_;         // Its own proposals that it has never reported as opened.
   std::unique_ptr<Candidate> candidate_;
   std::unique_ptr<Candidate> second_look_;  // Repeats the seals of the leader's epoch, while that can't open.

@@ -373,16 +373,16 @@ class RunningNode final : public Node, ControlLink::Host {
     if (control_.removed() || map().shards.empty()) return Ready();
     if (map().lease.ending) return {.status = 503, .body = LeaseRanOut().message + "\n"};
     const NodeInfo* self = map().Find(peers_.self().node);
-    const Ailment judged = self != nullptr ? self->ailment : Ailment::kNone;
-    const Ailment own = context_.disk.full ? Ailment::kFullDisk : DiskAilment(self_probe_.vitals());
-    if (const Ailment worst = std::max(own, judged); Disables(worst)) {
+    const HealthFault judged = self != nullptr ? self->health_fault : HealthFault::kNone;
+    const HealthFault own = context_.disk.full ? HealthFault::kFullDisk : DiskHealthFault(self_probe_.vitals());
+    if (const HealthFault worst = std::max(own, judged); Disables(worst)) {
       return {.status = 503, .body = fmt::format("{}\n", TextOf(worst).cause)};
     }
     if (options_.role == Role::kWrite && context_.out_of_room()) {
       return {.status = 503, .body = (context_.no_room_for_files ? NoRoom() : NoRoomToLog()).message + "\n"};
     }
     if (HttpResponse ready = Ready(); ready.status != 200) return ready;
-    return {.body = judged == Ailment::kNone ? "ok\n" : fmt::format("ok, but {}\n", TextOf(judged).cause)};
+    return {.body = judged == HealthFault::kNone ? "ok\n" : fmt::format("ok, but {}\n", TextOf(judged).cause)};
   }
 
   Runtime& runtime_;

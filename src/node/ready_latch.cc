@@ -11,8 +11,8 @@ constexpr Duration kReadyAnswerTimeout = 3 * AskReady::kHeldFor;
 constexpr Duration kReadyRetryDelay = 500ms;
 
 // A leader of release 0.5.0 does not know AskReady, so it is asked what `tercet status` asks, which also holds a
-// muster. The delay outlasts its cache of that document, which may be from before this process. It grows with the
-// document.
+// liveness poll. The delay outlasts its cache of that document, which may be from before this process. It grows with
+// the document.
 constexpr MessageType kOldStatusRequest = TypeNamed("control.admin.1");
 constexpr Duration kOldStatusDelay = 1s;
 constexpr Duration kOldStatusDelayPerNode = 10ms;

@@ -29,8 +29,8 @@ bool NoRoomForFiles(const ClusterMap& map) {
   std::optional<MachineId> first;
   for (const auto& [id, node] : map.nodes) {
     if (node.role == Role::kWrite || !node.up) continue;
-    any_full = any_full || node.ailment == Ailment::kFullDisk;
-    if (node.ailment == Ailment::kFullDisk) continue;
+    any_full = any_full || node.health_fault == HealthFault::kFullDisk;
+    if (node.health_fault == HealthFault::kFullDisk) continue;
     merger = merger || node.role == Role::kMerge;
     first = first.value_or(node.process.machine);
     two_machines = two_machines || first != node.process.machine;
@@ -42,7 +42,7 @@ bool NoRoomForLog(const ClusterMap& map, MachineId self) {
   bool any_full = false;
   for (const auto& [id, node] : map.nodes) {
     if (node.role == Role::kMerge || !node.up || node.process.machine == self) continue;
-    if (node.ailment != Ailment::kFullDisk) return false;
+    if (node.health_fault != HealthFault::kFullDisk) return false;
     any_full = true;
   }
   return any_full;

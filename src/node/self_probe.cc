@@ -207,7 +207,7 @@ std::vector<NodeId> SelfProbe::ChoosePeers() {
   std::vector<NodeId> chosen;
   const Process& self = peers_.self();
   const auto consider = [&](const NodeInfo* node) {
-    if (node == nullptr || !node->up || node->ailment != Ailment::kNone) return;
+    if (node == nullptr || !node->up || node->health_fault != HealthFault::kNone) return;
     const NodeId id = node->process.node;
     if (node->process.machine != self.machine && !Contains(chosen, id)) chosen.push_back(id);
   };

@@ -17,7 +17,7 @@ inline void ReportDamage(Runtime& runtime, std::string_view text) {
   runtime.Log(Severity::kWarning, text);
 }
 
-// For work that is tried again about once a second. A full disk has an ailment of its own.
+// For work that is tried again about once a second. A full disk has a health fault of its own.
 inline void ReportDiskError(Runtime& runtime, const Error& error) {
   if (error.code != Code::kIo) return;
   runtime.Count(kDiskErrorEvent);

@@ -34,7 +34,7 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
     return {};
   }
 
-  void Run(Callback<Result<std::vector<Reached>>> done) {
+  void Run(Callback<Result<std::vector<CommitPoint>>> done) {
     auto finish = [self = shared_from_this(), done = std::move(done)](const Result<>& checked) mutable {
       for (const Owner& owner : self->owners_) self->peers_.Send(owner.node, Release{self->id_});
       done(checked.map([&] { return self->positions_; }));
@@ -80,12 +80,13 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   Peers& peers_;
   const uint64_t id_;
   std::vector<Owner> owners_;
-  std::vector<Reached> positions_;
+  std::vector<CommitPoint> positions_;
 };
 
 }  // namespace
 
-void CutPositions(Runtime& runtime, Peers& peers, const ClusterMap& map, Callback<Result<std::vector<Reached>>> done) {
+void CutPositions(Runtime& runtime, Peers& peers, const ClusterMap& map,
+                  Callback<Result<std::vector<CommitPoint>>> done) {
   const auto attempt = std::make_shared<Attempt>(peers, runtime.Random());
   if (const Result<> planned = attempt->Plan(map); !planned) return done(Fail(planned.error()));
   attempt->Run(std::move(done));

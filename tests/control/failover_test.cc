@@ -2,7 +2,7 @@
 
 #include <random>
 
-#include "control/placement/fleet.h"
+#include "control/placement/cluster_model.h"
 #include "control/rig.h"
 
 namespace tercet::test::failover_test {

@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "cluster/purge.h"
-#include "control/placement/fleet.h"
+#include "control/placement/cluster_model.h"
 
 namespace tercet::test {
 

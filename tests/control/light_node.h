@@ -4,7 +4,7 @@
 #include "cluster/map_step.h"
 #include "cluster/reporter.h"
 #include "control/fake_node.h"
-#include "control/placement/fleet.h"
+#include "control/placement/cluster_model.h"
 
 namespace tercet::test {
 

@@ -147,7 +147,7 @@ TEST_F(Pacing, TheClusterIsNotHealthyBetweenTurns) {
 }
 
 TEST(Turns, LeaveNoTraceOfNodesThatHaveGone) {
-  const control::Fleet fleet(2);
+  const control::ClusterModel fleet(2);
   control::Pace pace(fleet);
   Instant now;
   for (uint64_t node = 1; node <= 100; ++node, now += 1s) {

@@ -94,7 +94,7 @@ class AnyConditions : public Planning {
       std::vector<NodeId> keepers;
       for (int changes = 0;; ++changes) {
         ASSERT_LT(changes, 10) << "shard " << shard << Describe();
-        Fleet::Files files{whole, fleet->placement(shard)->Holders(), keepers};
+        ClusterModel::Files files{whole, fleet->placement(shard)->Holders(), keepers};
         std::erase_if(*files.whole, [&](const Process& holder) { return !Contains(files.holders, holder); });
         std::erase_if(files.unreleased, [&](NodeId node) { return Names(files.holders, node); });
         files.roll_called = changes > 0;

@@ -26,7 +26,7 @@ class Planning : public testing::Test {
   }
 
   void Reset(size_t shards, size_t copies = 2) {
-    fleet = std::make_unique<Fleet>(copies, least_zones);
+    fleet = std::make_unique<ClusterModel>(copies, least_zones);
     fleet->SetShardCount(shards);
     nodes.clear();
   }
@@ -152,7 +152,7 @@ class Planning : public testing::Test {
   }
 
   size_t least_zones = 2;  // From the next Reset on.
-  std::unique_ptr<Fleet> fleet;
+  std::unique_ptr<ClusterModel> fleet;
   std::vector<NodeId> nodes;
   const std::vector<Role> all_roles = {Role::kWrite, Role::kMerge, Role::kBackup};
 };

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "control/placement/fleet.h"
+#include "control/placement/cluster_model.h"
 
 namespace tercet::test {
 namespace {

@@ -4,7 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "control/light_node.h"
-#include "control/placement/fleet.h"
+#include "control/placement/cluster_model.h"
 #include "control/rig.h"
 
 namespace tercet::test::scale_test {

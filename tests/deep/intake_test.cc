@@ -1,4 +1,4 @@
-#include "deep/merge/intake.h"
+#include "deep/merge/hand_off_throttle.h"
 
 #include <gmock/gmock.h>
 
@@ -13,7 +13,7 @@ using testing::IsEmpty;
 class Gear : public testing::Test {
  protected:
   std::vector<ShardId> called;
-  Intake intake{[this](ShardId shard) { called.push_back(shard); }};
+  HandOffThrottle intake{[this](ShardId shard) { called.push_back(shard); }};
 };
 
 TEST_F(Gear, LevelsInShapeTakeAnything) {

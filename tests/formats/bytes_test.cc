@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "api/receipts.h"
-#include "archive/place.h"
+#include "archive/repository.h"
 #include "control/fake_registry.h"
 #include "control/state/cluster_memory.h"
 #include "deep/holder/saved_manifests.h"
@@ -119,7 +119,7 @@ TEST_F(GoldenBytes, SmallFiles) {
 TEST_F(GoldenBytes, Archive) {
   using namespace archive;
   constexpr UnixMs kTime = 1'800'000'000'000;
-  const auto place = Place::Claim(runtime_.OpenPlace("place"), "place", {77, 4, 5}).value();
+  const auto place = Repository::Claim(runtime_.OpenPlace("place"), "place", {77, 4, 5}).value();
   const std::array bodies{
       std::string(Record::Finish(Record::Draft(RawBytes(kTime)), 3, RecordKind::kSecond, kEpoch, 10).bytes().view())};
   const Base base{{.shard = 3, .chain = {.id = 8}, .version = 2, .covered = 9, .from = kTime},

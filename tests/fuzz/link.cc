@@ -5,8 +5,8 @@
 #include "fuzz/targets.h"
 #include "gateway/gateway.h"
 #include "resp/harness.h"
-#include "resp/link/chart.h"
 #include "resp/link/messages.h"
+#include "resp/link/slot_table.h"
 
 namespace tercet::fuzz {
 namespace {
@@ -73,10 +73,10 @@ bool RunGateway(std::string_view input) {
   const Address node{"host", 1};
   const Address door{"host", 2};
   const std::string welcome = FrameOf({.kind = kWelcome}, Encode(link::Welcome{kNode, 1, auth::AllRights()}));
-  const resp::Chart chart{1, {{kNode, "node", Role::kWrite, node, true}}, {{{1, 1}, kNode}}};
+  const resp::SlotTable slot_table{1, {{kNode, "node", Role::kWrite, node, true}}, {{{1, 1}, kNode}}};
   std::vector<std::unique_ptr<Stream>> links;
   auto node_listener = runtime.network().Listen(node, [&](std::unique_ptr<Stream> stream) {
-    stream->Write(welcome + (links.empty() ? FrameOf({.kind = kChart, .mark = 1}, Encode(chart)) : ""));
+    stream->Write(welcome + (links.empty() ? FrameOf({.kind = kSlotTable, .mark = 1}, Encode(slot_table)) : ""));
     links.push_back(std::move(stream));
   });
   gateway::Gateway gateway(runtime, {.cluster = {node}, .deadline = 1s}, std::make_shared<gateway::Shared>(1));
@@ -100,11 +100,12 @@ Seeds GatewaySeeds() {
   const auto answer = [](link::Kind kind, uint16_t sequence, const std::string& body, Code code = {}) {
     return FrameOf({.kind = kind, .code = code, .sequence = sequence, .mark = 300}, body);
   };
-  const resp::Chart moved{1, {{NodeId{8}, "other", Role::kWrite, {"host", 3}, true}}, {{{2, 1}, NodeId{8}, {kNode}}}};
+  const resp::SlotTable moved{
+      1, {{NodeId{8}, "other", Role::kWrite, {"host", 3}, true}}, {{{2, 1}, NodeId{8}, {kNode}}}};
   return {"\x04" + answer(kReply, 0, "") + answer(kReply, 1, ":2\r\n") + answer(kReply, 2, "$1\r\n2\r\n") +
               answer(kNeedsRoom, 3, "") + FrameOf({.kind = kBeat}),
           "\x04" + answer(kRefusal, 0, "-CLUSTERDOWN\tmoved\r\n", Code::kMoved) + answer(kRefusal, 1, "-ERR\r\n") +
-              FrameOf({.kind = kChart, .mark = 2}, Encode(moved)),
+              FrameOf({.kind = kSlotTable, .mark = 2}, Encode(moved)),
           "\x04" + answer(kReply, 0, "-UNCERTAIN\r\n", Code::kUncertain) + answer(kNeedsRoom, 1, "")};
 }
 

@@ -40,7 +40,7 @@ std::string ChunkOf(std::string_view records) {
 void Use(sim::World& world, LogStore& store, ShardId shard, const Extent& extent) {
   const Placement placement{extent.epoch, {Process{}}};
   const SealReply reply{.memory = store.memory(shard),
-                        .vouches = true,
+                        .same_disk = true,
                         .holding = store.Holding(shard, extent.epoch),
                         .extents = store.Extents(shard)};
   const SealedEpoch parent{placement, true, {{NodeId{}, reply}}};

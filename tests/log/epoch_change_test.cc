@@ -263,7 +263,7 @@ TEST_F(EpochChange, AFormerMemberKeepsItsRecordsUntilTheNewOnesHaveThem) {
 TEST_F(EpochChange, ADeposedOwnerCannotReleaseARestartedMemberOfTheNextEpoch) {
   const Placement first = Change("abc", {});
   ASSERT_TRUE(Write('a', "one"));
-  const Standing stale = node('a').log().standing().value();
+  const EpochStatus stale = node('a').log().standing().value();
   ASSERT_TRUE(stale.copied);
   world.Isolate(host('a'));
   Propose("bd", first);

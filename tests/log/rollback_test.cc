@@ -198,7 +198,7 @@ TEST_F(Rollback, ASealedMemberThatAsksThroughTheLeaderEndsNoEpoch) {
   seen.nodes[first.owner().node].up = true;
   world.RunFor(10s);
   bool answered = false;
-  node('c').logs.AskOwner(0, [&](const Result<Standing>& standing) { answered = standing.has_value(); });
+  node('c').logs.AskOwner(0, [&](const Result<EpochStatus>& standing) { answered = standing.has_value(); });
   world.RunFor(2s);
   ASSERT_GT(node('c').log().promised(), first.epoch);
   EXPECT_TRUE(answered);

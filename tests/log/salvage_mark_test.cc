@@ -1,4 +1,4 @@
-#include "log/recovery/salvage_mark.h"
+#include "log/epoch/salvage_mark.h"
 
 #include <gtest/gtest.h>
 

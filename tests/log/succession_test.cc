@@ -16,7 +16,7 @@ class Succession : public testing::Test {
 
   SealReply& Answer(const char* name, LogIndex end) {
     const EpochHolding holding{.end = end, .opening = Begin(sealed.placement), .checkpoint_index = 1};
-    return sealed.replies[NodeIdOf(name)] = {.vouches = true, .fresh = true, .holding = holding};
+    return sealed.replies[NodeIdOf(name)] = {.same_disk = true, .same_process = true, .holding = holding};
   }
 
   SealedEpoch sealed{{.epoch = {1, 1}}, true};
@@ -46,15 +46,15 @@ TEST_F(Succession, TheTailOfAnEarlierEpochDoesNotPassForAllThatALaterOneHasTrimm
 }
 
 TEST_F(Succession, RestartedMembersCountOnlyOnceAllHaveAnsweredAndVouch) {
-  Answer("a", 5).fresh = false;
-  Answer("b", 5).fresh = false;
+  Answer("a", 5).same_process = false;
+  Answer("b", 5).same_process = false;
   EXPECT_FALSE(IsFenced(sealed));
-  Answer("c", 5).fresh = false;
+  Answer("c", 5).same_process = false;
   EXPECT_TRUE(IsFenced(sealed));
   sealed.replies[NodeIdOf("c")] = {};
   EXPECT_FALSE(IsFenced(sealed));
   EXPECT_TRUE(IsFencedIfDisksAreTrue(sealed));
-  sealed.replies[NodeIdOf("b")].vouches = false;
+  sealed.replies[NodeIdOf("b")].same_disk = false;
   EXPECT_FALSE(IsFencedIfDisksAreTrue(sealed));
   EXPECT_FALSE(IsFenced(sealed));
   Answer("a", 5);
@@ -67,10 +67,10 @@ TEST_F(Succession, AProposalOfTwoIsAbandonedOnOneMembersWordThatItLacksTheOpenRe
   EXPECT_FALSE(IsAbandoned(sealed, nullptr) || IsUnopenedIfDisksAreTrue(sealed));
   sealed.placement.members.pop_back();
   EXPECT_TRUE(IsAbandoned(sealed, nullptr));
-  reply.fresh = false;
+  reply.same_process = false;
   EXPECT_FALSE(IsAbandoned(sealed, nullptr));
   EXPECT_TRUE(IsUnopenedIfDisksAreTrue(sealed));
-  reply.vouches = false;
+  reply.same_disk = false;
   EXPECT_FALSE(IsUnopenedIfDisksAreTrue(sealed));
   Answer("b", 1);
   EXPECT_FALSE(IsAbandoned(sealed, nullptr) || IsUnopenedIfDisksAreTrue(sealed));
@@ -78,7 +78,7 @@ TEST_F(Succession, AProposalOfTwoIsAbandonedOnOneMembersWordThatItLacksTheOpenRe
 
 TEST_F(Succession, AProposalIsUnopenedIfItsOnlyMemberInASecondZoneLacksTheOpenRecord) {
   sealed.activated = false;
-  Answer("a", 0).fresh = false;
+  Answer("a", 0).same_process = false;
   EXPECT_FALSE(IsUnopenedIfDisksAreTrue(sealed));
   sealed.placement.members[1].zone = sealed.placement.members[2].zone = ZoneId{1};
   EXPECT_TRUE(IsUnopenedIfDisksAreTrue(sealed));
@@ -89,24 +89,24 @@ TEST_F(Succession, AProposalIsUnopenedIfItsOnlyMemberInASecondZoneLacksTheOpenRe
 TEST_F(Succession, AnOwnersNoteThatItNeverOpenedCountsUnaskedOnlyIfItsLogIsKnownToBeWhole) {
   sealed.activated = false;
   SealReply& reply = Answer("a", 1);
-  reply.fresh = false;
+  reply.same_process = false;
   EXPECT_FALSE(IsUnopenedIfDisksAreTrue(sealed));
   reply.memory.unopened = {sealed.placement.epoch};
   EXPECT_TRUE(IsUnopenedIfDisksAreTrue(sealed));
   EXPECT_FALSE(IsAbandoned(sealed, nullptr));
-  reply.finished = true;
+  reply.clean_shutdown = true;
   EXPECT_TRUE(IsAbandoned(sealed, nullptr));
-  reply.finished = reply.vouches = false;
+  reply.clean_shutdown = reply.same_disk = false;
   EXPECT_FALSE(IsUnopenedIfDisksAreTrue(sealed));
 }
 
 TEST_F(Succession, BesideALostDiskEachOtherMemberMustKnowThatItsLogIsWhole) {
   Answer("a", 5);
   SealReply& restarted = Answer("b", 5);
-  restarted.fresh = false;
+  restarted.same_process = false;
   sealed.replies[NodeIdOf("c")] = {};
   EXPECT_FALSE(IsFenced(sealed));
-  restarted.finished = true;
+  restarted.clean_shutdown = true;
   EXPECT_TRUE(IsFenced(sealed));
   sealed.replies.erase(NodeIdOf("c"));
   EXPECT_FALSE(IsFenced(sealed));
@@ -141,7 +141,7 @@ TEST_F(Succession, AWitnessThatCannotVouchCountsAsNone) {
 }
 
 TEST_F(Succession, ADiskThatDoesNotVouchMayGiveTheEndButIsNoSecondCopy) {
-  Answer("a", 9).vouches = false;
+  Answer("a", 9).same_disk = false;
   Answer("b", 7);
   Answer("c", 4);
   const Opening opening = Continue(sealed, next).value();
@@ -151,7 +151,7 @@ TEST_F(Succession, ADiskThatDoesNotVouchMayGiveTheEndButIsNoSecondCopy) {
 
 TEST_F(Succession, WhenOnlyOneVouchesAllOfItsLogIsCopied) {
   Answer("a", 9);
-  Answer("b", 9).vouches = false;
+  Answer("b", 9).same_disk = false;
   EXPECT_EQ(Continue(sealed, next).value().copy_after, 1U);
 }
 
@@ -164,10 +164,10 @@ TEST_F(Succession, ABrokenTailIsLeftOutOnlyIfEveryOtherMemberKnowsThatItNeverHad
   Answer("b", 6);
   EXPECT_EQ(end(true), 9U);
   SealReply& restarted = Answer("c", 4);
-  restarted.fresh = false;
+  restarted.same_process = false;
   EXPECT_EQ(end(), 9U);
   EXPECT_EQ(end(true), 6U);
-  restarted.vouches = false;
+  restarted.same_disk = false;
   EXPECT_EQ(end(true), 9U);
   Answer("c", 7);
   EXPECT_EQ(end(), 9U);

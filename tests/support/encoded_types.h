@@ -8,8 +8,7 @@
 #include "archive/restore/messages.h"
 #include "cli/gateway/succession.h"
 #include "cluster/archive_link.h"
-#include "cluster/cluster_clock.h"
-#include "cluster/enactment.h"
+#include "cluster/epoch_announcement.h"
 #include "cluster/lease_keeper.h"
 #include "cluster/map_step.h"
 #include "cluster/readiness.h"
@@ -25,28 +24,29 @@
 #include "control/admin/time_confirmer.h"
 #include "control/handover.h"
 #include "control/lease/messages.h"
-#include "control/nodes/canvass.h"
 #include "control/nodes/control_watch.h"
+#include "control/nodes/reachability_poll.h"
 #include "control/state/election.h"
 #include "control/state/records.h"
 #include "deep/common/messages.h"
 #include "deep/holder/saved_manifests.h"
 #include "deep/scrub/scrub_rounds.h"
 #include "log/committed_log.h"
+#include "log/epoch/roll_call.h"
+#include "log/epoch/successor_probe.h"
+#include "log/epoch/watermark_gossip.h"
 #include "log/protocol/messages.h"
-#include "log/recovery/lookout.h"
-#include "log/recovery/mark_courier.h"
-#include "log/recovery/roll_call.h"
 #include "log/wal/identity.h"
 #include "node/known_nodes.h"
 #include "resp/connection/known_gateways.h"
-#include "resp/link/chart.h"
 #include "resp/link/messages.h"
+#include "resp/link/slot_table.h"
 #include "scan/messages.h"
 #include "shard/common/messages.h"
 #include "shard/common/recall.h"
 #include "shard/common/timely_read.h"
 #include "shard/write/receipt_book.h"
+#include "time/cluster_clock.h"
 #include "top/saved_tops.h"
 
 namespace tercet {
@@ -56,11 +56,11 @@ using EncodedTypes = std::tuple<
     // Stored.
     Identity, Opening, Checkpoint, CarriedReceipts, ShardMemory, SavedMarks, Manifest, deep::SavedManifest, SavedTopList, deep::ScrubPosition,
     SavedSettings::File, KnownNodes::File,
-    control::ClusterRecord, control::NodeRecord, control::ShardRecord, control::Election::Claim, control::Keepsake,
+    control::ClusterRecord, control::NodeRecord, control::ShardRecord, control::Election::Claim, control::ControllerState,
     // Messages.
     Error, MapStep, MapUpdate, CheckIn, AskEntry, Refusal, Probe, AskWallClock, TrustWallClocks, Echo, PingFor, LinkTrial,
     control::AdminRequest, control::AskBuild, control::AskSettings, control::GetSettings, control::ChangeSetting,
-    control::ConfirmTime, control::ConfirmNodes, control::AskAddress, control::OutOfReach, Introduction, Enactment,
+    control::ConfirmTime, control::ConfirmNodes, control::AskAddress, control::OutOfReach, Introduction, EpochAnnouncement,
     AskAllegiance, AskLease, control::Confer, RelayQuestion, AskPresence, control::KeepNode, control::ConfirmErased, control::OrderBook, control::Purge, PurgeNode, EmptyNode,
     AskReady, AskErased,
     LogFrame, Seal, FetchRecords, AskStanding, AskReached, AskSuccessors, CallRoll, TellMarks,
@@ -73,7 +73,7 @@ using EncodedTypes = std::tuple<
     control::StopArchive, control::TakeSnapshot, FetchCommitted,
     restore::AskChart, restore::Inspect, restore::Begin, restore::Load, restore::Shift, restore::Apply, restore::AskFences,
     // Between a gateway and a node.
-    resp::link::Greeting, resp::link::Welcome, resp::link::Hail, resp::link::Sightings, resp::link::KnownGateways::Saved, Settled, resp::Chart,
+    resp::link::Greeting, resp::link::Welcome, resp::link::Hail, resp::link::Sightings, resp::link::KnownGateways::Saved, Settled, resp::SlotTable,
     // Between a gateway's old and new process.
     cli::Offer, cli::Passenger, cli::SiblingNote>;
 // clang-format on

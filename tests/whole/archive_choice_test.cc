@@ -82,7 +82,7 @@ TEST_F(ArchiveChoice, NorIfItEndsWithWritesOfNoKnownTime) {
 
 TEST_F(ArchiveChoice, ComesWithItsAgeIfTheWholeArchiveIsOld) {
   ASSERT_TRUE(Succeeded(archive.Start()));
-  const archive::Moment moment = archive.Find(latest).value();
+  const archive::ArchivedState moment = archive.Find(latest).value();
   EXPECT_EQ(moment.Caveat(latest, moment.time() + 5 * kSecondMs), "");
   EXPECT_THAT(moment.Caveat(latest, moment.time() + 7200 * kSecondMs), HasSubstr("ends 2 h ago"));
   EXPECT_EQ(moment.Caveat({.by_time = true, .time = moment.time()}, moment.time() + 7200 * kSecondMs), "");

@@ -50,8 +50,8 @@ class ArchiveHistory : public SalvageScript {
     const auto writer = archive.store().Create(path).value();
     ASSERT_TRUE(writer->Append(bytes) && writer->Finish());
   }
-  std::shared_ptr<archive::Place> Place() {
-    return archive::Place::Open(tool.OpenPlace("/archive"), "/archive").value();
+  std::shared_ptr<archive::Repository> Place() {
+    return archive::Repository::Open(tool.OpenPlace("/archive"), "/archive").value();
   }
   // As release 0.4.0 would have written it.
   void Rewrite(const archive::LogName& from, const archive::LogName& to) {
@@ -198,7 +198,7 @@ TEST_F(ArchiveHistory, TwoHistoriesInOneChainAreNamedAlsoInTheFormatOfTheLastRel
     EXPECT_THAT(archive.Verify(), HasSubstr("two histories"));
     EXPECT_THAT(Latest(), HasSubstr("two histories"));
     EXPECT_EQ(ValueIn(archive.Export(shared)), "shared");
-    ASSERT_TRUE(Succeeded(Place()->WalkLog(0, archive::Place::Order::kOldestFirst, drop_epochs)));
+    ASSERT_TRUE(Succeeded(Place()->WalkLog(0, archive::Repository::Order::kOldestFirst, drop_epochs)));
   }
 }
 
@@ -221,7 +221,7 @@ TEST_F(ArchiveHistory, AMissingSnapshotIsNamedUntilItIsDeleted) {
   }
   LoseLast("snapshots/");
   EXPECT_THAT(archive.Verify(), HasSubstr(id + " is missing"));
-  EXPECT_FALSE(archive::Moment::Find(*Place(), {}));
+  EXPECT_FALSE(archive::ArchivedState::Find(*Place(), {}));
   ASSERT_TRUE(Succeeded(archive.DeleteSnapshot(id)));
   EXPECT_EQ(archive.Verify(), "");
 }

@@ -69,7 +69,7 @@ TEST_F(ArchiveLag, TheLatestSecondOutlastsBasesThatAreAwayForAWhile) {
 
 // A stand-in began a chain and wrote its base, but the first backup went on with the old one.
 TEST_F(ArchiveLag, TheLatestSecondOutlastsTheBaseOfAnAbandonedChain) {
-  const auto place = archive::Place::Open(world.AddHost("tool").Boot().OpenPlace("/archive"), "/archive").value();
+  const auto place = archive::Repository::Open(world.AddHost("tool").Boot().OpenPlace("/archive"), "/archive").value();
   const archive::Catalog catalog = archive::Catalog::Read(*place).value();
   int rivals = 0;
   for (ShardId shard = 0; shard < cluster.shape().shards; ++shard) {

@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/calendar.h"
-#include "cluster/cluster_clock.h"
+#include "time/cluster_clock.h"
 #include "whole/harness/archive_script.h"
 #include "whole/harness/confirm_time.h"
 #include "whole/harness/expect.h"
@@ -138,7 +138,7 @@ TEST_P(ArchiveSeeds, NoSecondMixesTwoTimesThoughTheClocksStepWhileShardsAreDown)
   world.RunFor(10s);
   diary.Stop();
   const UnixMs now = (world.TrueTime() + settings.back().error) / 1ms;
-  const Result<archive::Moment> latest = archive.Find({.by_time = true});
+  const Result<archive::ArchivedState> latest = archive.Find({.by_time = true});
   ASSERT_TRUE(Succeeded(latest));
   EXPECT_THAT(latest->time(), testing::AllOf(testing::Gt(now - 4 * kSecondMs), testing::Le(now)));
   EXPECT_TRUE(Succeeded(CheckSecond(archive, diary, std::span(settings).last(1), latest->time())));

@@ -9,10 +9,10 @@ class FailingDisk : public Script {
  protected:
   FailingDisk() : Script({.shards = 4, .writes = 2, .merges = 2, .backups = 2}) {}
 
-  bool Named(const std::string& name, const std::string& ailment = "failing-disk") {
+  bool Named(const std::string& name, const std::string& health_fault = "failing-disk") {
     const nlohmann::json status = cluster.Status().value();
     return std::ranges::any_of(status.at("nodes"), [&](const nlohmann::json& node) {
-      return node.at("name") == name && node.at("ailment") == ailment;
+      return node.at("name") == name && node.at("ailment") == health_fault;
     });
   }
 

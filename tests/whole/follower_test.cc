@@ -102,7 +102,7 @@ TEST_F(Restore, AFollowerNamesABadLogObjectAndNoPromotionPassesOverIt) {
 
 // Writes a snapshot that ends with each shard's last archived record, and returns its id.
 std::string SnapshotOfAll(ObjectStore& store, UnixMs time) {
-  const auto place = archive::Place::Open({&store, [](ObjectStore*) {}}, "/archive").value();
+  const auto place = archive::Repository::Open({&store, [](ObjectStore*) {}}, "/archive").value();
   archive::Snapshot snapshot{time};
   for (ShardId shard = 0; shard < place->label().shard_count; ++shard)
     snapshot.shards.push_back({place->LatestBase(shard).value().value()});
@@ -114,7 +114,7 @@ std::string SnapshotOfAll(ObjectStore& store, UnixMs time) {
     }
     return true;
   };
-  EXPECT_TRUE(Succeeded(place->WalkLog(0, archive::Place::Order::kOldestFirst, note)));
+  EXPECT_TRUE(Succeeded(place->WalkLog(0, archive::Repository::Order::kOldestFirst, note)));
   std::string id = archive::SnapshotId(time, 0);
   EXPECT_TRUE(Succeeded(place->WriteSnapshot(id, snapshot)));
   return id;

@@ -1,6 +1,6 @@
 // What a gateway with a new folder concludes from the nodes' answers.
 
-#include "gateway/crash_search.h"
+#include "gateway/quarantine/crash_search.h"
 #include "resp/connection/known_gateways.h"
 #include "whole/harness/gateway_script.h"
 

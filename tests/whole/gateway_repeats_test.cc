@@ -68,7 +68,7 @@ TEST_F(GatewayRepeats, APipelineThatIsSentAgainAfterATimeoutIsNotRunAgain) {
   const auto uncertain = StartsWith("-UNCERTAIN");
   EXPECT_THAT(Replies(other, 4), ElementsAre(uncertain, ":1", uncertain, "2"));
 
-  world.RunFor(gateway::Fences::kLength);
+  world.RunFor(gateway::SenderQuarantine::kLength);
   Send(other, pipeline);
   EXPECT_THAT(Replies(other, 4), ElementsAre(":3", ":2", ":4", "4"));
 }
@@ -166,7 +166,7 @@ TEST_F(GatewayRepeats, AClientThatHasPausedIsNoLongerRepeating) {
   pipeline.resize(200);
   Send(other, pipeline);
   EXPECT_THAT(Replies(other, pipeline.size()), Each(StartsWith("-UNCERTAIN")));
-  world.RunFor(gateway::Fences::kLength);
+  world.RunFor(gateway::SenderQuarantine::kLength);
   EXPECT_EQ(other.Call({"SET", healthy, "new"}), "OK");
 }
 
@@ -375,7 +375,7 @@ TEST_F(GatewayLosesAConnection, CancellationsThatRefusalsCauseDoNotKeepFencesAli
 }
 
 TEST_F(GatewayLosesAConnection, CallsThatTimeOutWithNoOutageKeepAFenceForAMinuteAtMost) {
-  gateway::Fences& fences = *gateway.shared().fences;
+  gateway::SenderQuarantine& fences = *gateway.shared().fences;
   fences.Raise({.written = {SlotOf("n")}}, gateway.runtime().Now());
   for (int second = 0; second < 62; ++second, world.RunFor(1s)) {
     fences.Restart({.began = gateway.runtime().Now()}, gateway.runtime().Now());
@@ -426,7 +426,7 @@ TEST_F(GatewayLosesAConnection, SlowCallsLengthenItsFenceOnlyByTheTimeThatTheyTa
   const Instant lost = world.Now();
   for (world.RunFor(1s); next.Call({"INCR", "n"}).starts_with("-UNCERTAIN"); world.RunFor(1s)) {
     ASSERT_EQ(next.Call({"GET", "n"}), "2");
-    ASSERT_LT(world.Now() - lost, 2 * gateway::Fences::kLength);
+    ASSERT_LT(world.Now() - lost, 2 * gateway::SenderQuarantine::kLength);
   }
   EXPECT_GT(world.Now() - lost, 13s);
 }
@@ -464,7 +464,7 @@ TEST_F(GatewayLosesAConnection, AStopFindsNothingToFenceOfOneThatHasRestedSinceI
 TEST_F(GatewayLosesAConnection, ALostWatchIsRememberedThroughACrowdOfDoubtsAndAnotherSendersFences) {
   Lose({{"WATCH", "{k}"}});
   PlainClient next(cluster, gateway);
-  gateway::Fences& fences = *gateway.shared().fences;
+  gateway::SenderQuarantine& fences = *gateway.shared().fences;
   world.RunFor(12s);
   for (uint64_t client = 1000; client < 2000; ++client) fences.PostDoubt({.host = 2}, client, gateway.runtime().Now());
   for (int i = 0; i < 300; ++i, world.RunFor(1s))
@@ -496,7 +496,7 @@ TEST_F(GatewayLosesAConnection, TheMemoryOfOneUsersManyProgramsRefusesNoOtherUse
 }
 
 TEST_F(GatewayLosesAConnection, MoreProgramsThanTheFencesHavePlacesForShutOutOnlyTheirOwnUser) {
-  gateway::Fences& fences = *gateway.shared().fences;
+  gateway::SenderQuarantine& fences = *gateway.shared().fences;
   const auto burst = [&](const std::string& key, auto sender_of) {
     for (uint64_t i = 1; i <= 1000; ++i)
       fences.Raise({.sender = sender_of(i), .written = {SlotOf(key)}}, gateway.runtime().Now());
@@ -627,7 +627,7 @@ TEST_F(GatewayLosesAConnection, ATransactionThatOnlyReadsIsRefusedForALostWatchA
 }
 
 TEST_F(GatewayLosesAConnection, ALoneFenceOfAnotherKindDoesNotMakeAFullTableFenceEverybody) {
-  gateway::Fences& fences = *gateway.shared().fences;
+  gateway::SenderQuarantine& fences = *gateway.shared().fences;
   fences.Raise({.sender = {.user = 4}, .unfinished = {.multi_slot = 1}}, gateway.runtime().Now());
   for (uint64_t program = 1; program <= 600; ++program, world.RunFor(50ms)) {
     fences.Raise({.sender = {.user = 2, .program = program}, .unfinished = {.watched_slot = SlotOf("k")}},
@@ -655,8 +655,8 @@ TEST_F(GatewayLosesAConnection, ARepeatDoesNotRunWhileTheFirstReplyIsLostOnTheWa
 }
 
 TEST_F(GatewayLosesAConnection, AThreadThatIsSlowToLookAtAStalledClientOnlyDelaysAWrite) {
-  gateway::Fences& fences = *gateway.shared().fences;
-  gateway::Fences::Fence& doubt = *fences.PostDoubt({}, 1000, gateway.runtime().Now());
+  gateway::SenderQuarantine& fences = *gateway.shared().fences;
+  gateway::SenderQuarantine::Fence& doubt = *fences.PostDoubt({}, 1000, gateway.runtime().Now());
   doubt.has_input = true;
   doubt.answered = fences.Ask();
   app.Send({"INCR", "n"});

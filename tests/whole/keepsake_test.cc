@@ -2,13 +2,13 @@
 
 #include "whole/harness/salvage_script.h"
 
-namespace tercet::whole::keepsake_test {
+namespace tercet::whole::controller_state_test {
 namespace {
 
 // The parameter says whether the controller that then leads has lost its folder, and must ask another.
-class Keepsakes : public SalvageScript, public testing::WithParamInterface<bool> {
+class ControllerStates : public SalvageScript, public testing::WithParamInterface<bool> {
  protected:
-  Keepsakes() : SalvageScript({.shards = 1, .merges = 1, .backups = 1, .controllers = 2}) {}
+  ControllerStates() : SalvageScript({.shards = 1, .merges = 1, .backups = 1, .controllers = 2}) {}
 
   void StopAllAndRollBackEtcd(const sim::FakeEtcd::Image& image) {
     CutPowerOf(cluster.Nodes());
@@ -22,7 +22,7 @@ class Keepsakes : public SalvageScript, public testing::WithParamInterface<bool>
   const std::vector<std::string> first_nodes = cluster.Nodes();
 };
 
-TEST_P(Keepsakes, StopAHistoryThatWasGivenUpThoughNoNodeThatIsUpKnowsOfTheSalvage) {
+TEST_P(ControllerStates, StopAHistoryThatWasGivenUpThoughNoNodeThatIsUpKnowsOfTheSalvage) {
   Put("k", "old");
   CutPowerOf(first_nodes);
   std::vector<std::string> successors;
@@ -41,7 +41,7 @@ TEST_P(Keepsakes, StopAHistoryThatWasGivenUpThoughNoNodeThatIsUpKnowsOfTheSalvag
   EXPECT_EQ(Client(cluster).Insist(Get("k")).found, Values{"reloaded"});
 }
 
-TEST_P(Keepsakes, ListASilentNodeThatJoinedAfterEtcdsSnapshot) {
+TEST_P(ControllerStates, ListASilentNodeThatJoinedAfterEtcdsSnapshot) {
   const sim::FakeEtcd::Image image = cluster.etcd().Snapshot();
   const std::string late = cluster.Add(Role::kMerge);
   ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
@@ -52,7 +52,7 @@ TEST_P(Keepsakes, ListASilentNodeThatJoinedAfterEtcdsSnapshot) {
   EXPECT_THAT(cluster.Status().value().at("nodes").dump(), testing::HasSubstr('"' + late + '"'));
 }
 
-TEST_P(Keepsakes, KeepAShardFromStartingEmptyThoughEtcdIsEditedToSayThatNoneHasServed) {
+TEST_P(ControllerStates, KeepAShardFromStartingEmptyThoughEtcdIsEditedToSayThatNoneHasServed) {
   world.RunFor(2s);
   const sim::FakeEtcd::Image image = EtcdOfAClusterThatNeverServed();
   StopAllAndRollBackEtcd(image);
@@ -62,7 +62,7 @@ TEST_P(Keepsakes, KeepAShardFromStartingEmptyThoughEtcdIsEditedToSayThatNoneHasS
   EXPECT_EQ(cluster.Status()->at("shards").at("serving"), 0);
 }
 
-TEST_P(Keepsakes, ForgetARemovedNodeThatTheyStillList) {
+TEST_P(ControllerStates, ForgetARemovedNodeThatTheyStillList) {
   const std::string gone = cluster.Add(Role::kMerge);
   ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
   ASSERT_TRUE(Succeeded(cluster.Remove(gone)));
@@ -73,7 +73,7 @@ TEST_P(Keepsakes, ForgetARemovedNodeThatTheyStillList) {
   EXPECT_THAT(cluster.Status().value().at("nodes").dump(), testing::Not(testing::HasSubstr('"' + gone + '"')));
 }
 
-INSTANTIATE_TEST_SUITE_P(BlankLeader, Keepsakes, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(BlankLeader, ControllerStates, testing::Bool());
 
 }  // namespace
-}  // namespace tercet::whole::keepsake_test
+}  // namespace tercet::whole::controller_state_test

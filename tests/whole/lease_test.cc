@@ -1,6 +1,6 @@
 // An owner that a salvage goes without has stopped by then, and owners go on for long with no controller.
 
-#include "control/lease/lessor.h"
+#include "control/lease/lease_granter.h"
 #include "whole/harness/salvage_script.h"
 #include "whole/harness/versions_script.h"
 
@@ -239,7 +239,7 @@ TEST_F(Lease, EvenWithNoLeaseToWaitForASalvageWaitsUntilItsMarksAreStored) {
   for (const std::string& name : cluster.controllers()) cluster.host(name).StallPool(Pool::kLog, false);
   ExpectOldNodesStoppedOnceFreed(30s);
   for (const std::string& name : cluster.controllers())
-    EXPECT_GT(control::LoadKeepsake(cluster.host(name).drive()).value().marks.Of(0), 0U) << name;
+    EXPECT_GT(control::LoadControllerState(cluster.host(name).drive()).value().marks.Of(0), 0U) << name;
 }
 
 TEST_F(Lease, ControllersWithoutEtcdNeverRenewWhatASalvageGaveUp) {

@@ -1,7 +1,7 @@
 // A minority's wrong time must not spread to the machines that start beside it, nor win by an operator's order.
 
-#include "cluster/cluster_clock.h"
 #include "peer/command_options.h"
+#include "time/cluster_clock.h"
 #include "whole/harness/moved_clocks.h"
 
 namespace tercet::whole::minority_clock_test {

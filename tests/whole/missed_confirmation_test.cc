@@ -1,7 +1,7 @@
-// A `confirm-time` that some machines miss, against the invariants in cluster/cluster_clock.h.
+// A `confirm-time` that some machines miss, against the invariants in time/cluster_clock.h.
 
-#include "cluster/cluster_clock.h"
 #include "peer/command_options.h"
+#include "time/cluster_clock.h"
 #include "whole/harness/moved_clocks.h"
 
 namespace tercet::whole::missed_confirmation_test {

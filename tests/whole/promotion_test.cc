@@ -350,7 +350,7 @@ TEST_F(Promotion, TheLateFenceOfASwitchThatWasCalledOffBindsNobody) {
 }
 
 TEST_F(Promotion, AnotherStandbysFenceThatTheSourceHasOverruledBarsNoSwitch) {
-  ASSERT_TRUE(archive.store().Create(archive::Fence{1}.Path()).value()->Finish());
+  ASSERT_TRUE(archive.store().Create(archive::PromotionFence{1}.Path()).value()->Finish());
   world.RunFor(5s);
   ASSERT_EQ(ShardsThatTakeWrites(source), 0);
   ASSERT_TRUE(Succeeded(Tool(source).TakeOver().Await()));

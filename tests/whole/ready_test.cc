@@ -102,7 +102,7 @@ struct ProbesOfOneShard : Probes {
   ProbesOfOneShard() : Probes({.shards = 1}) {}
 };
 
-// Nothing moves to the newcomer, so by the reports the cluster stays healthy. Only a muster shows otherwise.
+// Nothing moves to the newcomer, so by the reports the cluster stays healthy. Only a liveness poll shows otherwise.
 TEST_F(ProbesOfOneShard, ASpareNodeIsNotReadyJustAfterTheHoldersHaveFallenSilent) {
   FillAndSlowCopies();
   for (const char* name : {"merge-1", "merge-2", "backup-1"}) cluster.host(name).CutPower();

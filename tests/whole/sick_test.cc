@@ -70,18 +70,18 @@ std::string NameOfCase(const testing::TestParamInfo<Case>& info) {
 class DeadDisk : public Ward, public testing::WithParamInterface<Case> {};
 
 TEST_P(DeadDisk, CostsTheNodeItsDutiesWithinFiveSeconds) {
-  const auto& [name, ailment] = GetParam();
+  const auto& [name, health_fault] = GetParam();
   Workload workload(cluster);
   world.RunFor(2s);
   ASSERT_GT(Duties(name), 0);
   sim::DiskFaults& faults = cluster.host(name).drive().faults();
-  (ailment == "hung-disk" ? faults.hung : faults.read_only) = true;
+  (health_fault == "hung-disk" ? faults.hung : faults.read_only) = true;
   world.RunFor(5s);
   EXPECT_EQ(Duties(name), 0);
 
   // A node whose log can't be written stops.
   if (cluster.host(name).running()) {
-    EXPECT_EQ(StatusOf(name).at("ailment"), ailment);
+    EXPECT_EQ(StatusOf(name).at("ailment"), health_fault);
     EXPECT_EQ(cluster.Status().value().at("degraded"), true);
     EXPECT_THAT(client.Call("write-2", {"CLUSTER", "INFO"}).text, HasSubstr("cluster_ailing_nodes:1"));
   }
@@ -107,25 +107,25 @@ INSTANTIATE_TEST_SUITE_P(, DeadDisk,
 class SlowNode : public Ward, public testing::WithParamInterface<Case> {};
 
 TEST_P(SlowNode, IsNamedAndDelaysNoClientAfterTenSeconds) {
-  const auto& [name, ailment] = GetParam();
+  const auto& [name, health_fault] = GetParam();
   for (ShardId shard = 0; shard < 8; ++shard) Put(cluster.TagIn(shard) + "old", Noise(kKiB));
   Workload workload(cluster);
   HandOver();
   sim::Host& host = cluster.host(name);
-  if (ailment == "slow-cpu") Stutter(host, 20ms, 250ms);
-  if (ailment == "slow-link") world.SlowHost(host, {40ms});
-  if (ailment == "slow-disk") host.drive().faults().delay = 150ms;
+  if (health_fault == "slow-cpu") Stutter(host, 20ms, 250ms);
+  if (health_fault == "slow-link") world.SlowHost(host, {40ms});
+  if (health_fault == "slow-disk") host.drive().faults().delay = 150ms;
   world.RunFor(10s);
 
   // Commits and reads go around a holder, and around an owner's disk.
-  const bool owner_waits_for_hedge = name == "write-1" && ailment == "slow-disk";
+  const bool owner_waits_for_hedge = name == "write-1" && health_fault == "slow-disk";
   if (name == "write-1" && !owner_waits_for_hedge) {
     EXPECT_EQ(Duties(name), 0);
   }
   const nlohmann::json troubles = cluster.Status().value().at("troubles");
   ASSERT_EQ(troubles.size(), 1) << troubles;
   EXPECT_EQ(troubles[0].at("subject"), name);
-  EXPECT_EQ(troubles[0].at("cause"), ailment);
+  EXPECT_EQ(troubles[0].at("cause"), health_fault);
   workload.Drain();
   EXPECT_LT(SlowestRequest(), owner_waits_for_hedge ? 40ms : 20ms);
 

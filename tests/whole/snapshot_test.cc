@@ -176,7 +176,7 @@ TEST_F(Snapshots, ABackupThatDiesJustAsItTookOneLeavesNoSecond) {
 
 TEST_F(Snapshots, ASpareOneThatLandsLongAfterItsCommandIsNeverReadAndGoesWithTheNext) {
   const std::string first = archive.TakeSnapshot().value();
-  const auto place = archive::Place::Open(world.AddHost("tool").Boot().OpenPlace("/archive"), "/archive").value();
+  const auto place = archive::Repository::Open(world.AddHost("tool").Boot().OpenPlace("/archive"), "/archive").value();
   const archive::Snapshot spare = place->ReadSnapshot(first).value();
   std::vector<std::string> ids(5);
   for (std::string& id : ids) id = archive.TakeSnapshot().value();
@@ -264,7 +264,7 @@ TEST_F(Snapshots, TheLatestOneLeavesNothingAndTheEarlierStatesStay) {
   Put("in a file", value);
   HandOver();
   Put("in the log", value);
-  const auto place = archive::Place::Open(world.AddHost("tool").Boot().OpenPlace("/archive"), "/archive").value();
+  const auto place = archive::Repository::Open(world.AddHost("tool").Boot().OpenPlace("/archive"), "/archive").value();
   EXPECT_FALSE(archive::DeleteSnapshot(*place, archive.TakeSnapshot().value()).value()) << "it says that data stays";
   EXPECT_THAT(ObjectsWith(value), testing::IsEmpty());
   EXPECT_EQ(archive.ExportSnapshot(first).value().size(), 2);

@@ -272,7 +272,7 @@ TEST_F(TakeOver, KnowsOfTheLeaseAfterAHoleInTheArchive) {
 
 TEST_F(TakeOver, IsRefusedIfAnotherStandbyHasFencedTheSource) {
   ASSERT_TRUE(Succeeded(archive.Lease(kLease)));
-  ASSERT_TRUE(archive.store().Create(archive::Fence{1}.Path()).value()->Finish());
+  ASSERT_TRUE(archive.store().Create(archive::PromotionFence{1}.Path()).value()->Finish());
   world.RunFor(5s);
   ASSERT_THAT(ErrorOf(Tool(target).TakeOver().Await()), HasSubstr("another standby"));
   EXPECT_TRUE(Succeeded(Tool(target).TakeOverSwitchedOff().Await()));

@@ -1,6 +1,6 @@
 // Expiry under random steps of clocks and stops of the cluster, judged by the true time.
 
-#include "cluster/cluster_clock.h"
+#include "time/cluster_clock.h"
 #include "whole/harness/expiry_script.h"
 
 namespace tercet::whole::time_seeds_test {

@@ -1,6 +1,6 @@
 // A time daemon's slew, or a faulty clock source, moves a machine's boot clock along with its wall clock.
 
-#include "cluster/cluster_clock.h"
+#include "time/cluster_clock.h"
 #include "whole/harness/archive_script.h"
 #include "whole/harness/moved_clocks.h"
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "archive/place.h"
+#include "archive/repository.h"
 
 namespace tercet::archive {
 
@@ -8,7 +8,7 @@ namespace tercet::archive {
 template <class Item, class Content>
 class Batch {
  public:
-  Batch(const Place& place, std::function<Result<Content>(const Item&)> read,
+  Batch(const Repository& place, std::function<Result<Content>(const Item&)> read,
         std::function<Result<>(const Item&, const Content&)> take)
       : place_(place), read_(std::move(read)), take_(std::move(take)) {}
 
@@ -33,7 +33,7 @@ class Batch {
  private:
   static constexpr uint64_t kMostBytesAtOnce = 16 * kMiB;
 
-  const Place& place_;
+  const Repository& place_;
   const std::function<Result<Content>(const Item&)> read_;
   const std::function<Result<>(const Item&, const Content&)> take_;
   std::vector<Item> items_;

@@ -15,11 +15,11 @@ constexpr uint64_t kMostReplayBytes = 8 * kMiB;
 
 ShardId ShardOfPlan(const Plan& plan) { return plan.route.base().shard; }
 
-Result<> FindPieces(const Place& place, std::vector<Plan>& plans) {
+Result<> FindPieces(const Repository& place, std::vector<Plan>& plans) {
   UnixMs from = UINT64_MAX;
   for (const Plan& plan : plans) from = std::min(from, plan.route.base().log_from);
   size_t under_way = std::ranges::count_if(plans, [](const Plan& plan) { return !plan.route.arrived(); });
-  Result<> found = place.WalkLog(from, Place::Order::kOldestFirst, [&](const LogName&, const auto& pieces) {
+  Result<> found = place.WalkLog(from, Repository::Order::kOldestFirst, [&](const LogName&, const auto& pieces) {
     if (!pieces) return true;  // A route that needs this object names it.
     for (const Piece& piece : *pieces) {
       const auto plan = std::ranges::lower_bound(plans, piece.section.shard, {}, ShardOfPlan);
@@ -34,7 +34,7 @@ Result<> FindPieces(const Place& place, std::vector<Plan>& plans) {
 }
 
 // With many shards the sections are tiny, and a request for each would take hours. Neighbours come in one.
-Result<> ReadSmallPieces(const Place& place, std::vector<Plan>& plans) {
+Result<> ReadSmallPieces(const Repository& place, std::vector<Plan>& plans) {
   std::map<std::pair<UnixMs, uint64_t>, std::vector<Piece>> by_object;
   for (const Plan& plan : plans) {
     for (const Piece& piece : plan.pieces) by_object[{piece.object.time, piece.object.nonce}].push_back(piece);
@@ -62,7 +62,7 @@ Result<> ReadSmallPieces(const Place& place, std::vector<Plan>& plans) {
 
 }  // namespace
 
-Result<std::vector<Plan>> PlanSome(const Place& place, std::deque<Route>& routes, UnixMs time) {
+Result<std::vector<Plan>> PlanSome(const Repository& place, std::deque<Route>& routes, UnixMs time) {
   std::vector<Plan> plans;
   for (uint64_t seconds = 0; plans.size() < routes.size() && seconds < kMostPieces;) {
     plans.push_back({routes[plans.size()]});
@@ -74,7 +74,7 @@ Result<std::vector<Plan>> PlanSome(const Place& place, std::deque<Route>& routes
   });
 }
 
-Result<> Replay(const Place& place, const Plan& plan, ShardImage& image) {
+Result<> Replay(const Repository& place, const Plan& plan, ShardImage& image) {
   const BaseInfo& base = plan.route.base();
   const Route::Goal& goal = plan.route.goal();
   LogIndex applied = base.covered;

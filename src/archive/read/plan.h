@@ -16,9 +16,9 @@ struct Plan {
 
 // Takes as many of the first `routes` as one walk through the log can plan in bounded memory. They are of distinct
 // shards, in order, and lead to about `time`. Blocks.
-Result<std::vector<Plan>> PlanSome(const Place& place, std::deque<Route>& routes, UnixMs time);
+Result<std::vector<Plan>> PlanSome(const Repository& place, std::deque<Route>& routes, UnixMs time);
 
 // Applies the log from the base to the goal. Blocks.
-Result<> Replay(const Place& place, const Plan& plan, ShardImage& image);
+Result<> Replay(const Repository& place, const Plan& plan, ShardImage& image);
 
 }  // namespace tercet::archive

@@ -4,7 +4,7 @@
 
 namespace tercet::archive {
 
-Result<> ReadAt(const Place& place, const Moment& moment, const Selection& selection,
+Result<> ReadAt(const Repository& place, const ArchivedState& moment, const Selection& selection,
                 const std::shared_ptr<FileStore>& scratch, const RowSink& sink, uint64_t buffer_bytes) {
   const RowSink selected = [&](const Row& row) { return selection.slots.Has(row.key) ? sink(row) : Result<>(); };
   const ShardId last = ShardOf(selection.slots.last, place.label().shard_count);

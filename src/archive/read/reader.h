@@ -1,6 +1,6 @@
 #pragma once
 
-#include "archive/read/moment.h"
+#include "archive/read/archived_state.h"
 #include "base/slot.h"
 #include "store/file_store.h"
 #include "store/query.h"
@@ -18,7 +18,7 @@ using RowSink = std::function<Result<>(const Row&)>;
 // come shard by shard, and in order within a shard. Blocks.
 //
 // It rebuilds one shard at a time in `scratch`, and sorts the log in pieces of `buffer_bytes`.
-Result<> ReadAt(const Place& place, const Moment& moment, const Selection& selection,
+Result<> ReadAt(const Repository& place, const ArchivedState& moment, const Selection& selection,
                 const std::shared_ptr<FileStore>& scratch, const RowSink& sink, uint64_t buffer_bytes = 32 * kMiB);
 
 }  // namespace tercet::archive

@@ -25,12 +25,12 @@ bool Route::Offer(const Piece& piece) {
   return true;
 }
 
-Result<> Route::Check(const Place& place, const Record& record) {
+Result<> Route::Check(const Repository& place, const Record& record) {
   if (record.index() > base_.chain.timed_after) history_.Note(record);
   return forked() ? Outcome(place) : Result<>();
 }
 
-Result<> Route::Outcome(const Place& place) const {
+Result<> Route::Outcome(const Repository& place) const {
   if (forked()) return Fail(place.Forked(base_.shard));
   if (arrived_) return {};
   if (lacking_) {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "archive/history.h"
-#include "archive/place.h"
+#include "archive/repository.h"
 
 namespace tercet::archive {
 
@@ -29,10 +29,10 @@ class Route {
   // Takes the piece if so, and returns whether it has.
   bool Offer(const Piece& piece);
   // For each record of the chain that is read. Fails if that has shown two histories.
-  Result<> Check(const Place& place, const Record& record);
+  Result<> Check(const Repository& place, const Record& record);
   bool forked() const { return history_.forked(); }
   // Once it has seen every object: names the one that kept it from arriving.
-  Result<> Outcome(const Place& place) const;
+  Result<> Outcome(const Repository& place) const;
 
  private:
   BaseInfo base_;

@@ -17,7 +17,7 @@ WriteOptions ShardImage::write_options() const {
   return {.shard = shard_, .large_value_bytes = Settings().large_value_bytes};
 }
 
-Result<> ShardImage::Load(const Place& place, const Base& base) {
+Result<> ShardImage::Load(const Repository& place, const Base& base) {
   std::vector<std::shared_ptr<StoredFile>> handles;
   for (const ArchivedFile& file : base.files) {
     const auto incoming = scratch_->Receive(shard_, file.info);

@@ -12,7 +12,7 @@ class ShardImage {
   ShardImage(std::shared_ptr<FileStore> scratch, ShardId shard, KeyRange keys, uint64_t buffer_bytes)
       : scratch_(std::move(scratch)), shard_(shard), keys_(std::move(keys)), buffer_bytes_(buffer_bytes) {}
 
-  Result<> Load(const Place& place, const Base& base);
+  Result<> Load(const Repository& place, const Base& base);
   // In place of Load, for the log alone.
   void BeginAfter(const Manifest& manifest);
   Result<> Apply(std::string_view batch);

@@ -10,7 +10,7 @@ namespace {
 
 class Verifier {
  public:
-  Verifier(const Place& place, const std::function<void(const std::string&)>& on_problem,
+  Verifier(const Repository& place, const std::function<void(const std::string&)>& on_problem,
            const std::function<void(const Verification&)>& on_progress)
       : place_(place), on_problem_(on_problem), on_progress_(on_progress) {}
 
@@ -101,7 +101,7 @@ class Verifier {
       if (!read && read.error().code != Code::kNotFound) Note(read.error());
       return true;
     };
-    return place_.WalkLog(span.first, Place::Order::kOldestFirst, visit)
+    return place_.WalkLog(span.first, Repository::Order::kOldestFirst, visit)
         .and_then([this] { return place_.CheckLabel(); })
         .map([this] {
           for (const auto& [chain, need] : needs_) NoteUnlessGone(need.user, need.route.Outcome(place_));
@@ -147,7 +147,7 @@ class Verifier {
     on_progress_(totals_);
   }
 
-  const Place& place_;
+  const Repository& place_;
   const std::function<void(const std::string&)>& on_problem_;
   const std::function<void(const Verification&)>& on_progress_;
   // Those of each shard that were found sound.
@@ -160,7 +160,7 @@ class Verifier {
 
 }  // namespace
 
-Result<Verification> Verify(const Place& place, const std::string& snapshot,
+Result<Verification> Verify(const Repository& place, const std::string& snapshot,
                             const std::function<void(const std::string&)>& on_problem,
                             const std::function<void(const Verification&)>& on_progress) {
   Verifier verifier(place, on_problem, on_progress);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "archive/place.h"
+#include "archive/repository.h"
 #include "archive/restore/owners.h"
 #include "base/slot.h"
 #include "store/file_store.h"
@@ -14,7 +14,7 @@ using Notice = std::function<void(const std::string&)>;
 struct Context {
   Runtime& runtime;
   Owners& owners;
-  std::shared_ptr<const archive::Place> place;
+  std::shared_ptr<const archive::Repository> place;
   std::shared_ptr<FileStore> scratch;
   Notice notice;
 };

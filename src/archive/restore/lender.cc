@@ -6,10 +6,10 @@ namespace {
 constexpr Duration kCallTimeout = 1s;
 constexpr Duration kLongestOutage = 1min;
 
-const archive::ArchivedFile* Archived(const Cargo& cargo, const FileInfo& file) {
-  if (!cargo.base) return nullptr;
-  const auto found = std::ranges::find(cargo.base->files, file, &archive::ArchivedFile::info);
-  return found != cargo.base->files.end() ? &*found : nullptr;
+const archive::ArchivedFile* Archived(const LoadBatch& load_batch, const FileInfo& file) {
+  if (!load_batch.base) return nullptr;
+  const auto found = std::ranges::find(load_batch.base->files, file, &archive::ArchivedFile::info);
+  return found != load_batch.base->files.end() ? &*found : nullptr;
 }
 
 auto NotLent() { return Fail(Code::kStale, "the file is no longer on offer"); }
@@ -26,9 +26,9 @@ Lender::Lender(const Context& context, Callback<const Error&> on_failure)
   peers.On<deep::DoubtFile>(life_.Bind([this](const Process&, const deep::DoubtFile& doubt) { OnDoubt(doubt); }));
 }
 
-void Lender::Offer(ShardId shard, std::shared_ptr<const Cargo> cargo) {
-  cargoes_.erase(shard);
-  if (cargo) cargoes_.emplace(shard, std::move(cargo));
+void Lender::Offer(ShardId shard, std::shared_ptr<const LoadBatch> load_batch) {
+  batches_.erase(shard);
+  if (load_batch) batches_.emplace(shard, std::move(load_batch));
 }
 
 void Lender::Call(NodeId merger, Task done) {
@@ -42,13 +42,13 @@ void Lender::Call(NodeId merger, Task done) {
 }
 
 void Lender::OnFetch(const deep::FetchChunk& fetch, Responder<deep::FetchChunk> respond) {
-  const auto found = cargoes_.find(fetch.shard);
-  if (found == cargoes_.end() || fetch.size > deep::FetchChunk::kMaxBytes) return respond(NotLent());
-  const auto read = [place = context_.place, scratch = context_.scratch, cargo = found->second,
+  const auto found = batches_.find(fetch.shard);
+  if (found == batches_.end() || fetch.size > deep::FetchChunk::kMaxBytes) return respond(NotLent());
+  const auto read = [place = context_.place, scratch = context_.scratch, load_batch = found->second,
                      fetch]() -> Result<Bytes> {
-    if (const archive::ArchivedFile* file = Archived(*cargo, fetch.file))
-      return place->ReadPart(cargo->source, *file, fetch.offset, fetch.size);
-    const auto file = scratch->Find(cargo->source, fetch.file.id);
+    if (const archive::ArchivedFile* file = Archived(*load_batch, fetch.file))
+      return place->ReadPart(load_batch->source, *file, fetch.offset, fetch.size);
+    const auto file = scratch->Find(load_batch->source, fetch.file.id);
     return file ? file->ReadRaw(fetch.offset, fetch.size) : NotLent();
   };
   context_.runtime.Compute(Pool::kArchive, read,
@@ -61,12 +61,13 @@ void Lender::OnFetch(const deep::FetchChunk& fetch, Responder<deep::FetchChunk> 
 }
 
 void Lender::OnDoubt(const deep::DoubtFile& doubt) {
-  const auto found = cargoes_.find(doubt.shard);
-  if (found == cargoes_.end() || !doubted_.insert(doubt.file.id).second) return;
-  const auto verify = [place = context_.place, scratch = context_.scratch, cargo = found->second, doubt]() -> Result<> {
-    if (const archive::ArchivedFile* file = Archived(*cargo, doubt.file))
-      return place->ReadFile(cargo->source, *file, [](std::string_view) { return Result<>(); });
-    const auto file = scratch->Find(cargo->source, doubt.file.id);
+  const auto found = batches_.find(doubt.shard);
+  if (found == batches_.end() || !doubted_.insert(doubt.file.id).second) return;
+  const auto verify = [place = context_.place, scratch = context_.scratch, load_batch = found->second,
+                       doubt]() -> Result<> {
+    if (const archive::ArchivedFile* file = Archived(*load_batch, doubt.file))
+      return place->ReadFile(load_batch->source, *file, [](std::string_view) { return Result<>(); });
+    const auto file = scratch->Find(load_batch->source, doubt.file.id);
     return file ? file->Verifier(doubt.file)(doubt.file.bytes).map([](bool) {}) : NotLent();
   };
   context_.runtime.Compute(Pool::kArchive, verify, life_.Bind([this, doubt](const Result<>& sound) {

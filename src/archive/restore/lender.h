@@ -2,8 +2,8 @@
 
 #include <set>
 
-#include "archive/restore/cargo.h"
 #include "archive/restore/context.h"
+#include "archive/restore/load_batch.h"
 #include "deep/common/messages.h"
 
 namespace tercet::restore {
@@ -15,8 +15,8 @@ class Lender {
   // `on_failure` hears of a file that is damaged or missing, or that can't be read for a minute.
   Lender(const Context& context, Callback<const Error&> on_failure);
 
-  // Each shard has one cargo on offer at most. Null withdraws it.
-  void Offer(ShardId shard, std::shared_ptr<const Cargo> cargo);
+  // Each shard has one load batch on offer at most. Null withdraws it.
+  void Offer(ShardId shard, std::shared_ptr<const LoadBatch> load_batch);
   // A node can reach this process only over links that this has opened.
   void Call(NodeId merger, Task done);
   uint64_t sent_bytes() const { return sent_bytes_; }
@@ -28,7 +28,7 @@ class Lender {
 
   const Context& context_;
   Callback<const Error&> on_failure_;
-  std::map<ShardId, std::shared_ptr<const Cargo>> cargoes_;
+  std::map<ShardId, std::shared_ptr<const LoadBatch>> batches_;
   std::set<FileId> doubted_;  // They are being read again.
   std::optional<Instant> failing_since_;
   uint64_t sent_bytes_ = 0;

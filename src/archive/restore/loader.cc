@@ -8,7 +8,7 @@ namespace tercet::restore {
 namespace {
 
 using archive::Route;
-using Cargoes = std::map<ShardId, Cargo>;
+using Cargoes = std::map<ShardId, LoadBatch>;
 
 // A job that repacks keeps its whole shard in the scratch folder, and any other only the log.
 constexpr size_t kMostJobs = 32;
@@ -25,11 +25,11 @@ bool TakesFilesOf(const archive::Base& base, const ShardState& state) {
 
 }  // namespace
 
-Loader::Loader(const Context& context, Lender& lender, archive::Moment moment, States states,
+Loader::Loader(const Context& context, Lender& lender, archive::ArchivedState moment, States states,
                const std::vector<ShardId>& shards, Callback<Result<>> done)
     : context_(context),
       lender_(lender),
-      moment_(std::make_shared<archive::Moment>(std::move(moment))),
+      moment_(std::make_shared<archive::ArchivedState>(std::move(moment))),
       states_(std::move(states)),
       done_(std::move(done)),
       count_(shards.size()) {
@@ -46,7 +46,7 @@ void Loader::FindRoutes() {
   std::map<ShardId, std::string> sources;  // With the base that an earlier command has begun to load, if any.
   for (auto& [shard, target] : targets_) {
     const Counterparts others(shard, states_.size(), context_.place->label().shard_count);
-    target.cargoes_left = others.end - others.first;
+    target.batches_left = others.end - others.first;
     for (ShardId source = others.first; source < others.end; ++source)
       sources[source] = states_[shard].restoration.base;
   }
@@ -108,21 +108,21 @@ void Loader::Pack(Job job) {
     for (const auto& [shard, state] : job.targets) measured[shard] = state.time.measured;
     if (count != place->label().shard_count || !TakesFilesOf(*base, job.targets.begin()->second))
       return Repack(*place, *job.plan, *base, moment->time(), count, measured, scratch);
-    return PackAsItIs(*place, *job.plan, std::move(*base), scratch).map([](Cargo cargo) {
-      const ShardId shard = cargo.source;
-      return Cargoes{{shard, std::move(cargo)}};
+    return PackAsItIs(*place, *job.plan, std::move(*base), scratch).map([](LoadBatch load_batch) {
+      const ShardId shard = load_batch.source;
+      return Cargoes{{shard, std::move(load_batch)}};
     });
   };
-  Persist(context_, life_, Pool::kMerge, pack, [this](Result<Cargoes> cargoes) {
-    if (!cargoes) return End(Fail(cargoes.error()));
+  Persist(context_, life_, Pool::kMerge, pack, [this](Result<Cargoes> batches) {
+    if (!batches) return End(Fail(batches.error()));
     std::vector<ShardId> idle;
     auto token = std::make_shared<bool>();
-    for (auto& [shard, cargo] : *cargoes) {
+    for (auto& [shard, load_batch] : *batches) {
       std::deque<Delivery>& deliveries = targets_.at(shard).deliveries;
       if (deliveries.empty()) idle.push_back(shard);
-      if (cargo.base) targets_.at(shard).base = cargo.base->info.Path();
-      const size_t loaded = cargo.base ? states_[shard].restoration.runs : 0;
-      deliveries.push_back({std::make_shared<const Cargo>(std::move(cargo)), token, loaded});
+      if (load_batch.base) targets_.at(shard).base = load_batch.base->info.Path();
+      const size_t loaded = load_batch.base ? states_[shard].restoration.runs : 0;
+      deliveries.push_back({std::make_shared<const LoadBatch>(std::move(load_batch)), token, loaded});
     }
     token.reset();
     for (const ShardId shard : idle) Deliver(shard);
@@ -131,16 +131,16 @@ void Loader::Pack(Job job) {
 
 void Loader::Deliver(ShardId shard) {
   Target& target = targets_.at(shard);
-  for (; !target.deliveries.empty(); target.deliveries.pop_front(), --target.cargoes_left) {
-    const auto& [cargo, job, next_run] = target.deliveries.front();
-    if (next_run >= cargo->runs.size()) {
-      target.time.RaiseTo({cargo->time.measured, 0, std::min(cargo->time.forgotten, target.time.wall)});
+  for (; !target.deliveries.empty(); target.deliveries.pop_front(), --target.batches_left) {
+    const auto& [load_batch, job, next_run] = target.deliveries.front();
+    if (next_run >= load_batch->runs.size()) {
+      target.time.RaiseTo({load_batch->time.measured, 0, std::min(load_batch->time.forgotten, target.time.wall)});
       jobs_under_way_ -= job.use_count() == 1 ? 1 : 0;
       continue;
     }
     const Restoration& now = states_[shard].restoration;
-    Load load{shard, now.round, now.runs, cargo->runs[next_run], target.base};
-    lender_.Offer(shard, cargo);
+    Load load{shard, now.round, now.runs, load_batch->runs[next_run], target.base};
+    lender_.Offer(shard, load_batch);
     return lender_.Call(states_[shard].merger, life_.Bind([this, shard, load = std::move(load)] {
       context_.owners.Ask(load, life_.Bind([this, shard](const Result<ShardState>& state) {
         if (Stands(shard, state)) OnLoadAnswered(shard, *state);
@@ -148,19 +148,19 @@ void Loader::Deliver(ShardId shard) {
     }));
   }
   lender_.Offer(shard, nullptr);
-  if (target.cargoes_left == 0) Close(shard);
+  if (target.batches_left == 0) Close(shard);
   Advance();
 }
 
 // Another command may be loading the same state. Its runs are then the same as these, or do no harm beside them.
 void Loader::OnLoadAnswered(ShardId shard, const ShardState& state) {
-  auto& [cargo, job, next_run] = targets_.at(shard).deliveries.front();
+  auto& [load_batch, job, next_run] = targets_.at(shard).deliveries.front();
   const Restoration& now = state.restoration;
   if (now.stage != Stage::kLoading) {
-    next_run = cargo->runs.size();
-  } else if (cargo->base) {
+    next_run = load_batch->runs.size();
+  } else if (load_batch->base) {
     next_run = now.runs;
-  } else if (now.last_table == cargo->runs[next_run].table.id) {
+  } else if (now.last_table == load_batch->runs[next_run].table.id) {
     ++next_run;
   }
   Deliver(shard);

@@ -1,16 +1,16 @@
 #pragma once
 
-#include "archive/read/moment.h"
+#include "archive/read/archived_state.h"
 #include "archive/restore/lender.h"
 
 namespace tercet::restore {
 
-// Takes shards from kLoading to kLoaded. Workers pack a few of the archive's shards at a time, and each cargo's runs
-// are then installed one by one. It goes on from the runs that an earlier command has loaded.
+// Takes shards from kLoading to kLoaded. Workers pack a few of the archive's shards at a time, and each load batch's
+// runs are then installed one by one. It goes on from the runs that an earlier command has loaded.
 class Loader {
  public:
   // `done` may destroy this object. It also runs early if the shards must be asked anew what they lack.
-  Loader(const Context& context, Lender& lender, archive::Moment moment, States states,
+  Loader(const Context& context, Lender& lender, archive::ArchivedState moment, States states,
          const std::vector<ShardId>& shards, Callback<Result<>> done);
 
   std::string Progress() const;
@@ -22,12 +22,12 @@ class Loader {
     std::map<ShardId, ShardState> targets;
   };
   struct Delivery {
-    std::shared_ptr<const Cargo> cargo;
+    std::shared_ptr<const LoadBatch> load_batch;
     std::shared_ptr<bool> job;  // Shared by its job's.
     size_t next_run = 0;
   };
   struct Target {
-    size_t cargoes_left = 0;
+    size_t batches_left = 0;
     std::deque<Delivery> deliveries;  // The first is under way.
     // As in Restoration.
     ShardTime time;
@@ -48,7 +48,7 @@ class Loader {
 
   const Context& context_;
   Lender& lender_;
-  const std::shared_ptr<const archive::Moment> moment_;
+  const std::shared_ptr<const archive::ArchivedState> moment_;
   States states_;
   Callback<Result<>> done_;
   const size_t count_;

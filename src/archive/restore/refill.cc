@@ -6,10 +6,10 @@
 
 namespace tercet::restore {
 
+using archive::ArchivedState;
 using archive::Catalog;
-using archive::Moment;
 
-Result<Filling> FindRefill(const archive::Place& place, size_t shard_count,
+Result<Filling> FindRefill(const archive::Repository& place, size_t shard_count,
                            const std::map<ShardId, RestorePoint>& earliest, std::optional<RestorePoint> begun) {
   const Result<Catalog> catalog = Catalog::Read(place);
   if (!catalog) return Fail(catalog.error());
@@ -23,7 +23,7 @@ Result<Filling> FindRefill(const archive::Place& place, size_t shard_count,
   };
   // It leaves out only the shards that are past the era.
   const auto for_all = [&](RestorePoint point) -> Result<Filling> {
-    Filling filling{Moment::OfSecond(place, *catalog, point)};
+    Filling filling{ArchivedState::OfSecond(place, *catalog, point)};
     for (const auto& [shard, least] : earliest) {
       if (least.era == point.era || least_in(point.era, shard) <= point.second) filling.shards.push_back(shard);
     }
@@ -45,7 +45,7 @@ Result<Filling> FindRefill(const archive::Place& place, size_t shard_count,
       shards.push_back(shard);
     }
     if (shards.empty()) return std::nullopt;
-    return Filling{Moment::OfSecond(place, *catalog, {era, times.back().last}), std::move(shards)};
+    return Filling{ArchivedState::OfSecond(place, *catalog, {era, times.back().last}), std::move(shards)};
   };
   const auto all_shards = std::views::keys(earliest);
   std::vector<ShardId> needy(all_shards.begin(), all_shards.end());

@@ -189,11 +189,12 @@ void Restorer::Fill(States states, std::vector<ShardId> unfilled) {
   }
   if (apart) return Refill(std::move(states), unfilled, resumed);
   const auto find = [place = context_.place, wish, instead] {
-    auto moment = archive::Moment::Find(*place, wish);
-    return moment || !instead || MayPass(moment.error()) ? moment : archive::Moment::Find(*place, *instead);
+    auto moment = archive::ArchivedState::Find(*place, wish);
+    return moment || !instead || MayPass(moment.error()) ? moment : archive::ArchivedState::Find(*place, *instead);
   };
   Persist(context_, life_, Pool::kArchive, find,
-          [this, states = std::move(states), unfilled = std::move(unfilled)](Result<archive::Moment> moment) mutable {
+          [this, states = std::move(states),
+           unfilled = std::move(unfilled)](Result<archive::ArchivedState> moment) mutable {
             moment ? Begin(std::move(states), unfilled, std::move(*moment)) : End(Fail(moment.error()));
           });
 }
@@ -218,7 +219,7 @@ void Restorer::Refill(States states, const std::vector<ShardId>& unfilled, std::
 }
 
 // The first shard goes alone, so that of several commands that start together, one wins and the others join it.
-void Restorer::Begin(States states, const std::vector<ShardId>& unfilled, archive::Moment moment) {
+void Restorer::Begin(States states, const std::vector<ShardId>& unfilled, archive::ArchivedState moment) {
   if (moment.era() != 0 && !std::ranges::all_of(states, &ShardState::keeps_era))
     return End(Fail(Code::kInvalid,
                     "the source's clocks were set back, and the cluster needs `tercet upgrade` for the seconds since"));
@@ -286,7 +287,7 @@ void Restorer::Follow(const States& states, const std::vector<ShardId>& shards) 
     cut_off_ = cut_off.value_or(Times());
     context_.runtime.After(kPauseBetweenFollowers, life_.Bind([this] { TakeTurn(); }));
   };
-  follower_ = std::make_unique<Follower>(context_, states, shards, std::move(on_end));
+  follower_ = std::make_unique<LogTailer>(context_, states, shards, std::move(on_end));
   context_.notice("Following the archive. " + follower_->Progress());
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "archive/restore/follower.h"
 #include "archive/restore/loader.h"
+#include "archive/restore/log_tailer.h"
 
 namespace tercet::restore {
 
@@ -26,7 +26,7 @@ class Restorer {
   void Refuse(States states, Error why);
   void Fill(States states, std::vector<ShardId> unfilled);
   void Refill(States states, const std::vector<ShardId>& unfilled, std::optional<RestorePoint> begun);
-  void Begin(States states, const std::vector<ShardId>& unfilled, archive::Moment moment);
+  void Begin(States states, const std::vector<ShardId>& unfilled, archive::ArchivedState moment);
   void Follow(const States& states, const std::vector<ShardId>& shards);
   void Fence(States states);
   void Conclude(const States& states);
@@ -46,7 +46,7 @@ class Restorer {
   Callback<Result<std::string>> done_;
   Lender lender_;
   std::unique_ptr<Loader> loader_;
-  std::unique_ptr<Follower> follower_;
+  std::unique_ptr<LogTailer> follower_;
   std::optional<Origin> begun_;  // What it has had the shards begin.
   Times cut_off_;                // They are to be loaded again.
   bool worked_ = false;

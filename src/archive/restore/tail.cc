@@ -59,7 +59,7 @@ std::vector<std::string> Split(std::string second) {
 
 }  // namespace
 
-Tail::Tail(std::shared_ptr<const archive::Place> place, std::span<const ShardState> states,
+Tail::Tail(std::shared_ptr<const archive::Repository> place, std::span<const ShardState> states,
            std::span<const ShardId> shards)
     : place_(std::move(place)), shard_count_(states.size()) {
   for (const ShardId shard : shards) {
@@ -98,9 +98,9 @@ Result<Tail::News> Tail::Read(Instant now, std::optional<uint64_t> standby) {
 
 // A demotion gives the right to take writes to only one standby.
 void Tail::WeighFences(std::vector<std::string> fences, uint64_t standby, News& news) const {
-  using archive::Fence;
-  const auto own =
-      std::ranges::partition(fences, [standby](const auto& path) { return Fence::Parse(path).standby != standby; });
+  using archive::PromotionFence;
+  const auto own = std::ranges::partition(
+      fences, [standby](const auto& path) { return PromotionFence::Parse(path).standby != standby; });
   // What a source states that has overruled all other standbys' fences, and any number of this one's.
   std::vector<uint64_t> digests{archive::DigestOf({fences.begin(), own.begin()})};
   for (const std::string& path : own) digests.push_back(digests.back() + archive::DigestOf({path}));
@@ -108,7 +108,7 @@ void Tail::WeighFences(std::vector<std::string> fences, uint64_t standby, News& 
   for (const auto& [shard, source] : sources_) {
     news.overruled |= digests.back() != digests.front() && source.overruled == digests.back();
     const auto switched = [term = source.term](const std::string& path) {
-      return Fence::Parse(path).term && Fence::Parse(path).Binds(term);
+      return PromotionFence::Parse(path).term && PromotionFence::Parse(path).Binds(term);
     };
     const bool taken_over = digests.front() != 0 && !Contains(digests, source.overruled);
     if (!taken_over && std::ranges::none_of(fences, switched)) continue;
@@ -212,7 +212,7 @@ Result<> Tail::Walk(News& news) {
     return sound && !news.more;
   };
   const auto known = [this](const LogName& name) { return used_up_.contains({name.time, name.nonce}); };
-  if (Result<> walked = place_->WalkLog(from, archive::Place::Order::kOldestFirst, visit, known); !walked)
+  if (Result<> walked = place_->WalkLog(from, archive::Repository::Order::kOldestFirst, visit, known); !walked)
     return walked;
   if (Result<> taken = batch.Finish(); !taken) return taken;
   news.drained = !news.more && all_sound && std::ranges::none_of(sources_, [](const auto& entry) {

@@ -23,7 +23,7 @@ using Times = std::map<ShardId, Stranded>;
 // Calls block, and come from one thread at a time.
 class Tail {
  public:
-  Tail(std::shared_ptr<const archive::Place> place, std::span<const ShardState> states,
+  Tail(std::shared_ptr<const archive::Repository> place, std::span<const ShardState> states,
        std::span<const ShardId> shards);
 
   // What a take-over needs to know of the sources of one shard of the standby.
@@ -110,7 +110,7 @@ class Tail {
   std::optional<RestorePoint> LatestBeside(ShardId source, const archive::Catalog& catalog) const;
   Result<> LookIntoStuck(Instant now, News& news);
 
-  const std::shared_ptr<const archive::Place> place_;
+  const std::shared_ptr<const archive::Repository> place_;
   const size_t shard_count_;
   std::map<ShardId, Source> sources_;
   std::map<ShardId, Target> targets_;

@@ -4,7 +4,7 @@
 
 namespace tercet::archive {
 
-Result<Findings> AuditRoutes(const Place& place, std::span<const Snapshot::Shard> shards) {
+Result<Findings> AuditRoutes(const Repository& place, std::span<const Snapshot::Shard> shards) {
   struct Way {
     Route route;
     UnixMs unreached = 0;  // The first such second.
@@ -36,7 +36,7 @@ Result<Findings> AuditRoutes(const Place& place, std::span<const Snapshot::Shard
     if (way.outcome) way.outcome = way.route.Outcome(place);
     return way.outcome || IsOfObject(way.outcome.error()) ? Result<>() : way.outcome;
   };
-  return place.WalkLog(from, Place::Order::kOldestFirst, visit)
+  return place.WalkLog(from, Repository::Order::kOldestFirst, visit)
       .and_then([&] { return place.ForEach(shards.size(), judge); })
       .map([&] {
         for (const auto& [shard, way] : ways) {
@@ -46,7 +46,7 @@ Result<Findings> AuditRoutes(const Place& place, std::span<const Snapshot::Shard
       });
 }
 
-Result<Findings> AuditChains(const Place& place, const std::vector<Claim>& claims) {
+Result<Findings> AuditChains(const Repository& place, const std::vector<Claim>& claims) {
   std::vector<std::optional<Base>> bases(claims.size());
   const Result<> read = place.ForEach(claims.size(), [&](size_t i) {
     const auto own = [&](const BaseInfo& base) { return base.chain.id == claims[i].chain.id; };

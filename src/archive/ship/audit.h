@@ -5,7 +5,7 @@
 
 #include <map>
 
-#include "archive/place.h"
+#include "archive/repository.h"
 
 namespace tercet::archive {
 
@@ -21,7 +21,7 @@ struct Findings {
 };
 
 // Whether each base has its files, and the log leads from it to its position.
-Result<Findings> AuditRoutes(const Place& place, std::span<const Snapshot::Shard> shards);
+Result<Findings> AuditRoutes(const Repository& place, std::span<const Snapshot::Shard> shards);
 
 struct Claim {
   ShardId shard = 0;
@@ -30,6 +30,6 @@ struct Claim {
 };
 
 // The same, from the latest base of each chain.
-Result<Findings> AuditChains(const Place& place, const std::vector<Claim>& claims);
+Result<Findings> AuditChains(const Repository& place, const std::vector<Claim>& claims);
 
 }  // namespace tercet::archive

@@ -14,8 +14,8 @@ constexpr uint64_t kPieceBytes = 4 * kMiB;
 
 }  // namespace
 
-std::shared_ptr<BaseUpload> BaseUpload::Begin(std::shared_ptr<const Place> place, const FileStore& store, ShardId shard,
-                                              Manifest manifest) {
+std::shared_ptr<BaseUpload> BaseUpload::Begin(std::shared_ptr<const Repository> place, const FileStore& store,
+                                              ShardId shard, Manifest manifest) {
   Base base{.info = {.shard = shard, .version = manifest.version, .covered = manifest.covered}};
   std::vector<std::shared_ptr<StoredFile>> sources;
   for (const FileInfo& file : deep::FilesOf(manifest)) {
@@ -98,7 +98,7 @@ Result<uint64_t> BaseUpload::CopyPiece() {
   return std::exchange(writer_, nullptr)->Finish().map([&] { return uint64_t{piece->size()}; });
 }
 
-Result<> Publish(const Place& place, const Base& base) {
+Result<> Publish(const Repository& place, const Base& base) {
   const auto check = [&] {
     return place.LatestBase(base.info.shard).and_then([&](const std::optional<Base>& latest) -> Result<> {
       if (!latest || latest->info.version <= base.info.version) return place.CheckFilesOf(base);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "archive/place.h"
+#include "archive/repository.h"
 #include "store/content_hash.h"
 #include "store/file_store.h"
 
@@ -11,10 +11,10 @@ namespace tercet::archive {
 class BaseUpload {
  public:
   // Null unless every file is here and sound.
-  static std::shared_ptr<BaseUpload> Begin(std::shared_ptr<const Place> place, const FileStore& store, ShardId shard,
-                                           Manifest manifest);
+  static std::shared_ptr<BaseUpload> Begin(std::shared_ptr<const Repository> place, const FileStore& store,
+                                           ShardId shard, Manifest manifest);
 
-  BaseUpload(std::shared_ptr<const Place> place, Base base, std::vector<std::shared_ptr<StoredFile>> sources)
+  BaseUpload(std::shared_ptr<const Repository> place, Base base, std::vector<std::shared_ptr<StoredFile>> sources)
       : place_(std::move(place)), base_(std::move(base)), sources_(std::move(sources)) {}
 
   // Returns how many bytes it copied.
@@ -27,7 +27,7 @@ class BaseUpload {
   Result<> Survey();
   Result<uint64_t> CopyPiece();
 
-  const std::shared_ptr<const Place> place_;
+  const std::shared_ptr<const Repository> place_;
   Base base_;
   std::vector<std::shared_ptr<StoredFile>> sources_;  // For each of the base's files. Null once the place has it.
   bool surveyed_ = false;
@@ -38,6 +38,6 @@ class BaseUpload {
 
 // Writes the base of a finished upload. Blocks. Fails with kStale if another backup has meanwhile written a later one,
 // since retention may then have taken this one's files.
-Result<> Publish(const Place& place, const Base& base);
+Result<> Publish(const Repository& place, const Base& base);
 
 }  // namespace tercet::archive

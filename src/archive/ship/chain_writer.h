@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "archive/place.h"
+#include "archive/repository.h"
 
 namespace tercet::archive {
 

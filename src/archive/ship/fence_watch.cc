@@ -8,7 +8,7 @@ constexpr int kHungAfterTicks = 5;
 
 }  // namespace
 
-FenceWatch::FenceWatch(Runtime& runtime, std::shared_ptr<const Place> place)
+FenceWatch::FenceWatch(Runtime& runtime, std::shared_ptr<const Repository> place)
     : runtime_(runtime), place_(std::move(place)), ticker_(runtime, kLookEvery, [this] { Look(); }) {
   Look();
 }

@@ -4,9 +4,9 @@
 
 #include "archive/ship/audit.h"
 #include "archive/ship/chain_writer.h"
-#include "cluster/cluster_clock.h"
 #include "cluster/cluster_map.h"
 #include "log/logs.h"
+#include "time/cluster_clock.h"
 
 namespace tercet::archive {
 

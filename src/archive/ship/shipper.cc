@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "archive/retention.h"
-#include "archive/ship/standing.h"
+#include "archive/ship/chain_tip.h"
 #include "base/quantity.h"
 #include "cluster/features.h"
 #include "scan/positions.h"
@@ -45,7 +45,7 @@ Archiver::Archiver(ShipperParts parts) : parts_(std::move(parts)) {
 
 Shipper::Shipper(const ShipperParts& parts)
     : parts_(parts),
-      place_(std::make_shared<Place>(
+      place_(std::make_shared<Repository>(
           parts.runtime.OpenPlace(parts.order.place), parts.order.place,
           Label{parts.map.cluster_id, static_cast<uint32_t>(parts.map.shards.size()), parts.order.label_id})),
       context_{parts.runtime,
@@ -194,7 +194,7 @@ ChainWriter* Shipper::WriterOf(ShardId shard, uint64_t chain) {
 
 void Shipper::Check() {
   if (!MayBegin(Job::kCheck)) return;
-  const auto check = [probe = fmt::format("probe-{:016x}", parts_.runtime.Random())](const Place& place) {
+  const auto check = [probe = fmt::format("probe-{:016x}", parts_.runtime.Random())](const Repository& place) {
     return place.CheckLabel()
         .and_then([&] { return place.List(kLogFolder); })
         .and_then([&](const auto&) { return place.Create(probe); })
@@ -209,8 +209,8 @@ void Shipper::Resume() {
   std::erase_if(shards, [this](ShardId shard) { return !shards_.Find(shard)->awaits_resume(); });
   if (shards.empty() || !MayBegin(Job::kResume)) return;
   Begin(
-      Job::kResume, [shards](const Place& place) { return FindStandings(place, shards); },
-      [this, shards](const Result<std::map<ShardId, Standing>>& found) {
+      Job::kResume, [shards](const Repository& place) { return FindChainTips(place, shards); },
+      [this, shards](const Result<std::map<ShardId, ChainTip>>& found) {
         if (!found) return;
         for (const ShardId id : shards) {
           ShippedShard* shard = shards_.Find(id);
@@ -244,7 +244,7 @@ void Shipper::ShipLog() {
   if (!outgoing_) CutLog();
   if (!outgoing_) return;
   const auto write = [object = outgoing_, self = parts_.peers.self().node,
-                      heeds = features::kSiteFences.In(parts_.version())](const Place& place) {
+                      heeds = features::kSiteFences.In(parts_.version())](const Repository& place) {
     return place.CheckLabel()
         .and_then([&] { return place.WriteLog(object->name, object->contents, object->bodies); })
         .map([&] {
@@ -310,7 +310,7 @@ void Shipper::CopyFiles() {
   if (!upload_) ChooseBase();
   if (!upload_) return;
   Begin(
-      Job::kFiles, [upload = upload_](const Place&) { return upload->Step(); },
+      Job::kFiles, [upload = upload_](const Repository&) { return upload->Step(); },
       [this, began = parts_.runtime.Now()](const Result<uint64_t>& bytes) {
         if (!bytes) return DropUpload();
         shipped_bytes_ += *bytes;
@@ -348,7 +348,7 @@ void Shipper::PublishBases() {
   }
   if (bases.empty()) return;
   const auto outcomes = std::make_shared<std::vector<Result<>>>(bases.size());
-  const auto publish = [bases = std::move(bases), outcomes](const Place& place) {
+  const auto publish = [bases = std::move(bases), outcomes](const Repository& place) {
     std::ignore = place.ForEach(bases.size(), [&](size_t i) {
       outcomes->at(i) = Publish(place, bases[i]);
       return Result<>();
@@ -384,7 +384,7 @@ void Shipper::AuditIfDue() {
   });
   if (!due) return;
   Begin(
-      Job::kAudit, [claims](const Place& place) { return AuditChains(place, claims); },
+      Job::kAudit, [claims](const Repository& place) { return AuditChains(place, claims); },
       [this, claims](const Result<Findings>& findings) {
         if (findings) OnAudited(claims, *findings);
       });
@@ -418,7 +418,7 @@ void Shipper::TakeSnapshot() {
     const UnixMs now = parts_.clock.Steady();
     if (now == 0) return;
     return Begin(
-        Job::kSnapshot, [](const Place& place) { return LeastTimeForId(place); },
+        Job::kSnapshot, [](const Repository& place) { return LeastTimeForId(place); },
         [this, now](const Result<UnixMs>& least) {
           if (!least) return;
           const std::string id = SnapshotId(std::max(now, *least), static_cast<uint16_t>(parts_.runtime.Random()));
@@ -431,7 +431,7 @@ void Shipper::TakeSnapshot() {
   Begin(
       Job::kSnapshot,
       [run = run(), cut = *cut_, marked = Marks(), check = snapshot_check_,
-       nonce = static_cast<uint32_t>(parts_.runtime.Random())](const Place& place) {
+       nonce = static_cast<uint32_t>(parts_.runtime.Random())](const Repository& place) {
         return TryWriteSnapshot(place, run, cut, marked, *check, nonce);
       },
       [this](const Result<bool>& written) {
@@ -446,7 +446,7 @@ void Shipper::TakeSnapshot() {
 void Shipper::DropSpareSnapshot() {
   const auto named = std::ranges::find(parts_.order.taken, snapshot_.request, &TakenSnapshot::request);
   if (named == parts_.order.taken.end() || named->id == snapshot_.id || !MayBegin(Job::kSnapshot)) return;
-  const auto remove = [id = snapshot_.id](const Place& place) { return place.RemoveWithMark(SnapshotPath(id)); };
+  const auto remove = [id = snapshot_.id](const Repository& place) { return place.RemoveWithMark(SnapshotPath(id)); };
   Begin(Job::kSnapshot, remove, [this](const Result<>& removed) {
     if (removed) snapshot_ = {};
   });
@@ -460,7 +460,7 @@ void Shipper::SweepIfDue() {
   Begin(
       Job::kSweep,
       [keep_for = parts_.order.keep_for_ms, time = parts_.clock.Steady(),
-       given = parts_.order.taken](const Place& place) {
+       given = parts_.order.taken](const Repository& place) {
         return DropSpareSnapshots(place, given).and_then([&] { return Sweep(place, keep_for, time); });
       },
       [this](const Result<>& swept) {

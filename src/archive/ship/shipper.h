@@ -97,7 +97,7 @@ class Shipper {
   void SweepIfDue();
 
   const ShipperParts& parts_;
-  const std::shared_ptr<Place> place_;
+  const std::shared_ptr<Repository> place_;
   FenceWatch fences_{parts_.runtime, place_};
   ShipContext context_;
   ByShard<ShippedShard> shards_;

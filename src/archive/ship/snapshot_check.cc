@@ -21,7 +21,7 @@ void NoteHeldTime(const Record& record, const std::optional<Manifest>& manifest,
 
 // Copies the records that follow the snapshot's bases. The copy sorts just before the object, so routes take it
 // instead.
-Result<> WriteCleanCopy(const Place& place, const Snapshot& snapshot, std::span<const Piece> pieces,
+Result<> WriteCleanCopy(const Repository& place, const Snapshot& snapshot, std::span<const Piece> pieces,
                         const Sections& sections, uint32_t nonce) {
   Contents contents;
   std::vector<std::string> bodies(pieces.size());
@@ -38,7 +38,7 @@ Result<> WriteCleanCopy(const Place& place, const Snapshot& snapshot, std::span<
 
 }  // namespace
 
-Result<> SnapshotCheck::Run(const Place& place, Snapshot& snapshot, uint32_t nonce) {
+Result<> SnapshotCheck::Run(const Repository& place, Snapshot& snapshot, uint32_t nonce) {
   return CheckBasesFollowPurges(snapshot)
       .and_then([&] { return ReadLog(place, snapshot, nonce); })
       .and_then([&] { return CheckBasesFollowPurges(snapshot); })
@@ -62,7 +62,7 @@ Result<> SnapshotCheck::CheckBasesFollowPurges(const Snapshot& snapshot) {
   return {};
 }
 
-Result<> SnapshotCheck::ReadLog(const Place& place, Snapshot& snapshot, uint32_t nonce) {
+Result<> SnapshotCheck::ReadLog(const Repository& place, Snapshot& snapshot, uint32_t nonce) {
   struct Object {
     std::vector<Piece> needed;
     bool precedes_purge = false;
@@ -103,14 +103,15 @@ Result<> SnapshotCheck::ReadLog(const Place& place, Snapshot& snapshot, uint32_t
     if (object.precedes_purge) snapshot.unkept.push_back(name);
     return object.needed.empty() || batch.Add(std::move(object), bytes);
   };
-  Result<> outcome =
-      place.WalkLog(snapshot.log.first, Place::Order::kOldestFirst, visit).and_then([&] { return batch.Finish(); });
+  Result<> outcome = place.WalkLog(snapshot.log.first, Repository::Order::kOldestFirst, visit).and_then([&] {
+    return batch.Finish();
+  });
   for (const Route& route : routes) outcome = outcome.and_then([&] { return route.Outcome(place); });
   if (const UnixMs held = std::ranges::min(held_at); held != 0) snapshot.time = held;
   return outcome;
 }
 
-Result<> SnapshotCheck::ReadFiles(const Place& place, const Snapshot& snapshot) {
+Result<> SnapshotCheck::ReadFiles(const Repository& place, const Snapshot& snapshot) {
   using File = std::pair<ShardId, ArchivedFile>;
   const auto read = [&place](const File& file) {
     return place.ReadFile(file.first, file.second, [](std::string_view) { return Result<>(); }).map([&file] {

@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "archive/place.h"
+#include "archive/repository.h"
 
 namespace tercet::archive {
 
@@ -16,15 +16,15 @@ class SnapshotCheck {
   // time by which its keys expire, and not that of the clocks.
   //
   // Fails with kCorrupt if an object is damaged, and with kStale if one has gone or a base precedes a purge.
-  Result<> Run(const Place& place, Snapshot& snapshot, uint32_t nonce);
+  Result<> Run(const Repository& place, Snapshot& snapshot, uint32_t nonce);
   // As far as it has found.
   bool PrecedesPurge(const BaseInfo& base) const;
   bool met_old_base() const { return met_old_base_; }
 
  private:
   Result<> CheckBasesFollowPurges(const Snapshot& snapshot);
-  Result<> ReadLog(const Place& place, Snapshot& snapshot, uint32_t nonce);
-  Result<> ReadFiles(const Place& place, const Snapshot& snapshot);
+  Result<> ReadLog(const Repository& place, Snapshot& snapshot, uint32_t nonce);
+  Result<> ReadFiles(const Repository& place, const Snapshot& snapshot);
 
   std::map<uint64_t, Erasure> purges_;  // The last that was done, by chain.
   bool met_old_base_ = false;

@@ -6,34 +6,34 @@
 #include <ranges>
 
 #include "archive/ship/audit.h"
-#include "archive/ship/standing.h"
+#include "archive/ship/chain_tip.h"
 
 namespace tercet::archive {
 namespace {
 
 auto NoBase(ShardId shard) { return Fail(Code::kStale, fmt::format("shard {} has no base for a snapshot yet", shard)); }
 
-// Makes the standing's base one that leads to the position.
-Result<> StepBack(const Place& place, Standing& standing, const Reached& position) {
-  const BaseInfo latest = standing.base.info;
+// Makes the chain tip's base one that leads to the position.
+Result<> StepBack(const Repository& place, ChainTip& chain_tip, const CommitPoint& position) {
+  const BaseInfo latest = chain_tip.base.info;
   // Then the place has those indexes of another history.
-  if (standing.end.section.end.epoch < position.epoch) return NoBase(latest.shard);
+  if (chain_tip.end.section.end.epoch < position.epoch) return NoBase(latest.shard);
   const auto precedes = [&](const BaseInfo& base) {
     return base.chain.id == latest.chain.id && base.covered <= position.index &&
-           base.version < standing.base.info.version;
+           base.version < chain_tip.base.info.version;
   };
-  while (standing.base.manifest.readable_from() > position.index) {
+  while (chain_tip.base.manifest.readable_from() > position.index) {
     auto earlier = place.LatestBase(latest.shard, precedes);
     if (!earlier) return Fail(earlier.error());
     if (!*earlier) return NoBase(latest.shard);
-    standing.base = std::move(**earlier);
+    chain_tip.base = std::move(**earlier);
   }
   return {};
 }
 
 // Bases are deleted, and files banned, before a sweep looks for snapshots. So if neither has happened yet, every sweep
 // will spare this one.
-Result<> CheckBasesRemain(const Place& place, const Snapshot& snapshot) {
+Result<> CheckBasesRemain(const Repository& place, const Snapshot& snapshot) {
   return place.ForEach(snapshot.shards.size(), [&](size_t shard) -> Result<> {
     const BaseInfo& base = snapshot.shards[shard].base.info;
     const Result<Base> found = place.ReadBase(base.Path());
@@ -45,7 +45,7 @@ Result<> CheckBasesRemain(const Place& place, const Snapshot& snapshot) {
 
 }  // namespace
 
-Result<UnixMs> LeastTimeForId(const Place& place) {
+Result<UnixMs> LeastTimeForId(const Repository& place) {
   constexpr int64_t kYear2250Ms = 8'835'955'200'000;
   return place.ListSnapshots().map([](const std::vector<std::string>& ids) -> UnixMs {
     const auto is_taken = [&ids](int64_t time) { return !ids.empty() && SnapshotId(time, 0) <= ids.back(); };
@@ -53,15 +53,15 @@ Result<UnixMs> LeastTimeForId(const Place& place) {
   });
 }
 
-Result<bool> TryWriteSnapshot(const Place& place, uint64_t run, const Cut& cut, bool marked, SnapshotCheck& check,
+Result<bool> TryWriteSnapshot(const Repository& place, uint64_t run, const Cut& cut, bool marked, SnapshotCheck& check,
                               uint32_t nonce) {
   std::vector<ShardId> shards(cut.positions.size());
   std::iota(shards.begin(), shards.end(), ShardId{0});
-  auto standings = FindStandings(place, shards);
-  if (!standings) return Fail(standings.error());
+  auto chain_tips = FindChainTips(place, shards);
+  if (!chain_tips) return Fail(chain_tips.error());
   for (const ShardId shard : shards) {
-    const auto found = standings->find(shard);
-    if (found == standings->end()) return NoBase(shard);
+    const auto found = chain_tips->find(shard);
+    if (found == chain_tips->end()) return NoBase(shard);
     const Chain& chain = found->second.base.info.chain;
     // A salvage after the cut may have given up some of what it has.
     if (chain.run != run || chain.salvaged > cut.positions[shard].epoch) return NoBase(shard);
@@ -72,15 +72,16 @@ Result<bool> TryWriteSnapshot(const Place& place, uint64_t run, const Cut& cut, 
                 "the snapshot waits for bases from after the last purge. If that lasts, restart the controllers "
                 "with this release");
   }
-  const Result<> based = place.ForEach(
-      shards.size(), [&](size_t shard) { return StepBack(place, standings->at(shards[shard]), cut.positions[shard]); });
+  const Result<> based = place.ForEach(shards.size(), [&](size_t shard) {
+    return StepBack(place, chain_tips->at(shards[shard]), cut.positions[shard]);
+  });
   if (!based) return Fail(based.error());
 
   Snapshot snapshot{.time = cut.time, .log = {UINT64_MAX, 0}, .request = cut.snapshot.request};
-  for (auto& [shard, standing] : *standings) {
-    snapshot.log.first = std::min(snapshot.log.first, standing.base.info.log_from);
-    snapshot.log.last = std::max(snapshot.log.last, standing.end.object.time);
-    snapshot.shards.push_back({std::move(standing.base), cut.positions[shard].index});
+  for (auto& [shard, chain_tip] : *chain_tips) {
+    snapshot.log.first = std::min(snapshot.log.first, chain_tip.base.info.log_from);
+    snapshot.log.last = std::max(snapshot.log.last, chain_tip.end.object.time);
+    snapshot.shards.push_back({std::move(chain_tip.base), cut.positions[shard].index});
   }
   const Result<Findings> findings = AuditRoutes(place, snapshot.shards);
   if (!findings) return Fail(findings.error());

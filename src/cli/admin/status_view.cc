@@ -68,9 +68,9 @@ std::string Troubles(const Json& node) {
   std::vector<std::string> notes;
   if (node.at("disk_full") == true) {
     notes.emplace_back("disk full");
-  } else if (std::string ailment = Word(node.at("ailment")); !ailment.empty()) {
-    std::ranges::replace(ailment, '-', ' ');
-    notes.push_back(std::move(ailment));
+  } else if (std::string health_fault = Word(node.at("ailment")); !health_fault.empty()) {
+    std::ranges::replace(health_fault, '-', ' ');
+    notes.push_back(std::move(health_fault));
   }
   if (node.at("refused_writes_per_second") > 0) notes.emplace_back("refusing writes");
   if (const auto files = node.value("set_aside_files", uint64_t{0}); files > 0)

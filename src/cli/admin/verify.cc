@@ -13,7 +13,7 @@
 #include "base/spelling.h"
 #include "base/text.h"
 #include "base/version.h"
-#include "cluster/ailment.h"
+#include "cluster/health_fault.h"
 #include "cluster/role_name.h"
 
 namespace tercet::cli {
@@ -88,8 +88,8 @@ bool IsOlderRelease(const Json& row) {
 // Empty unless status, or the node, says why it will never finish.
 std::string_view Hindrance(const Json& status, const Candidate& node) {
   const Json row = RowOf(status, node.name);
-  for (const Ailment ailment : {Ailment::kFullDisk, Ailment::kHungDisk, Ailment::kFailingDisk}) {
-    if (row.value("ailment", "") == TextOf(ailment).name) return TextOf(ailment).cause;
+  for (const HealthFault health_fault : {HealthFault::kFullDisk, HealthFault::kHungDisk, HealthFault::kFailingDisk}) {
+    if (row.value("ailment", "") == TextOf(health_fault).name) return TextOf(health_fault).cause;
   }
   if (IsDown(row)) return kOutOfTouch;
   if (node.progress && node.progress->lacks_room)

@@ -12,8 +12,9 @@ Result<> NotInterrupted() {
 
 }  // namespace
 
-Result<> ReadArchivedRows(archive::Place& place, const archive::Moment& moment, const archive::Selection& selection,
-                          const std::string& scratch_in, const transfer::RowSink& sink) {
+Result<> ReadArchivedRows(archive::Repository& place, const archive::ArchivedState& moment,
+                          const archive::Selection& selection, const std::string& scratch_in,
+                          const transfer::RowSink& sink) {
   const auto pass_on = [&sink](const Row& row) {
     return NotInterrupted().and_then([&] {
       return sink({row.key, row.live ? std::optional(row.value.view()) : std::nullopt, row.version,

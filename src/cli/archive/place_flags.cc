@@ -42,12 +42,12 @@ std::vector<Flag> PlaceFlags::With(std::vector<Flag> more, std::string name, std
   return WithS3Flags(std::move(more), s3);
 }
 
-Result<std::shared_ptr<archive::Place>> PlaceFlags::Open() const {
-  return archive::Place::Open(posix::OpenPlace(place, s3), place);
+Result<std::shared_ptr<archive::Repository>> PlaceFlags::Open() const {
+  return archive::Repository::Open(posix::OpenPlace(place, s3), place);
 }
 
-Result<std::shared_ptr<archive::Place>> PlaceFlags::OpenPatiently(void (*notice)(std::string_view)) const {
-  return Open().map([notice](std::shared_ptr<archive::Place> opened) {
+Result<std::shared_ptr<archive::Repository>> PlaceFlags::OpenPatiently(void (*notice)(std::string_view)) const {
+  return Open().map([notice](std::shared_ptr<archive::Repository> opened) {
     opened->Insist([notice, given_up = std::make_shared<std::atomic<bool>>()](const Error& error, int tries) {
       constexpr int kMostTries = 60;
       if (tries == kMostTries) *given_up = true;
@@ -70,7 +70,7 @@ Result<uint64_t> PlaceFlags::Claim(AdminSession& session) const {
   if (!place.starts_with(kS3Scheme)) std::filesystem::create_directories(place, error);
   if (error) return Fail(Code::kIo, fmt::format("can't make the folder {}: {}", place, error.message()));
   const archive::Label label{cluster_id, status->at("shards").value("total", 0U), session.NewId()};
-  return archive::Place::Claim(posix::OpenPlace(place, s3), place, label).map([](const auto& claimed) {
+  return archive::Repository::Claim(posix::OpenPlace(place, s3), place, label).map([](const auto& claimed) {
     return claimed->label().id;
   });
 }
@@ -89,9 +89,9 @@ std::vector<Flag> MomentFlags::With(std::vector<Flag> more) {
   return more;
 }
 
-Result<archive::Moment> MomentFlags::Find(const archive::Place& place,
-                                          const std::function<void(std::string_view)>& notice) const {
-  auto moment = Check().and_then([&] { return archive::Moment::Find(place, *this); });
+Result<archive::ArchivedState> MomentFlags::Find(const archive::Repository& place,
+                                                 const std::function<void(std::string_view)>& notice) const {
+  auto moment = Check().and_then([&] { return archive::ArchivedState::Find(place, *this); });
   if (!moment) return moment;
   const std::string& id = moment->snapshot_id();
   notice(fmt::format("Reading {}.", id.empty() ? "as of " + FormatTime(moment->time()) : "the snapshot " + id));

@@ -13,7 +13,7 @@ constexpr int kSweepsOfAPause = 2;
 
 }  // namespace
 
-ConnectionDrain::ConnectionDrain(Runtime& runtime, std::shared_ptr<gateway::Fences> fences)
+ConnectionDrain::ConnectionDrain(Runtime& runtime, std::shared_ptr<gateway::SenderQuarantine> fences)
     : runtime_(runtime), fences_(std::move(fences)) {}
 
 void ConnectionDrain::Add(std::unique_ptr<Stream> stream, gateway::Remains remains) {

@@ -3,8 +3,8 @@
 #include <list>
 #include <memory>
 
-#include "gateway/fences.h"
-#include "gateway/open_transaction.h"
+#include "gateway/quarantine/open_transaction.h"
+#include "gateway/quarantine/sender_quarantine.h"
 #include "resp/protocol/parser.h"
 #include "runtime/schedule.h"
 
@@ -13,7 +13,7 @@ namespace tercet::cli {
 // Closes the connections of a gateway that stops, each once its client has all the replies.
 class ConnectionDrain {
  public:
-  ConnectionDrain(Runtime& runtime, std::shared_ptr<gateway::Fences> fences);
+  ConnectionDrain(Runtime& runtime, std::shared_ptr<gateway::SenderQuarantine> fences);
 
   // A library sends a whole pipeline again if any of it goes unanswered, and drops unread replies if a send fails. An
   // empty socket does not show that a client has finished. So its commands are refused for a second. If it may still be
@@ -43,7 +43,7 @@ class ConnectionDrain {
   };
 
   Runtime& runtime_;
-  std::shared_ptr<gateway::Fences> fences_;
+  std::shared_ptr<gateway::SenderQuarantine> fences_;
   std::list<Guest> guests_;
   std::optional<Ticker> sweeper_;
 };

@@ -17,7 +17,7 @@ struct Figures {
   bool refusing_writes = false;
   Duration crash_found_at{};  // By the wall clock.
   std::map<std::string, int64_t> certificates;
-  std::map<std::string, gateway::Fences::Tally> fenced;  // By sender.
+  std::map<std::string, gateway::SenderQuarantine::Tally> fenced;  // By sender.
 
   void Add(const Lane::Census& census);
   uint64_t Count(std::string_view event) const;

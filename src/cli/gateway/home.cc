@@ -107,11 +107,11 @@ void Home::Prove(bool crashed) {
 
 std::string Home::ShortPath() const { return fmt::format("/proc/self/fd/{}", folder_.get()); }
 
-Result<std::shared_ptr<gateway::Fences>> Home::OpenFences() const {
-  const auto table = MapFile<gateway::Fences::Table>(path_ + "/fences-of-senders");
-  const auto details = MapFile<gateway::Fences::Details>(path_ + "/keys-of-fences");
+Result<std::shared_ptr<gateway::SenderQuarantine>> Home::OpenFences() const {
+  const auto table = MapFile<gateway::SenderQuarantine::Table>(path_ + "/fences-of-senders");
+  const auto details = MapFile<gateway::SenderQuarantine::Details>(path_ + "/keys-of-fences");
   if (!table || !details) return Fail(table ? details.error() : table.error());
-  return std::make_shared<gateway::Fences>(*table, *details);
+  return std::make_shared<gateway::SenderQuarantine>(*table, *details);
 }
 
 Result<> Home::WritePid() const { return ReplaceFile(path_ + kPidFile, std::to_string(getpid())); }

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "gateway/fences.h"
+#include "gateway/quarantine/sender_quarantine.h"
 #include "posix/fd.h"
 
 namespace tercet::cli {
@@ -44,7 +44,7 @@ class Home {
   std::string SocketPath() const { return ShortPath() + "/hand-over"; }
 
   // Requires: Settle has yet to be called.
-  Result<std::shared_ptr<gateway::Fences>> OpenFences() const;
+  Result<std::shared_ptr<gateway::SenderQuarantine>> OpenFences() const;
 
   Result<> WritePid() const;
   // Writes the pid and the marker.

@@ -17,9 +17,9 @@
 #include "cli/gateway/first_process.h"
 #include "cli/gateway/handover_ends.h"
 #include "cli/gateway/inheritance.h"
+#include "cli/gateway/kernel_inspector.h"
 #include "cli/gateway/note_sender.h"
 #include "cli/gateway/siblings.h"
-#include "cli/gateway/socket_lookout.h"
 #include "posix/endpoint.h"
 #include "posix/host.h"
 #include "posix/huge_pages.h"
@@ -29,7 +29,7 @@
 namespace tercet::cli {
 namespace {
 
-constexpr Duration kRefuseAfterCrash = gateway::Fences::kLength;
+constexpr Duration kRefuseAfterCrash = gateway::SenderQuarantine::kLength;
 // A start waits this long for the cluster before it gives up a take-over.
 constexpr Duration kTakeOverWait = 5s;
 constexpr Duration kSweepEvery = 200ms;
@@ -84,10 +84,10 @@ class Process {
 
   Result<> Run() {
     const auto fences = home_.OpenFences();
-    const auto lookout = MakeSocketLookout(board_);
-    if (!fences || !lookout) return Fail(fences ? lookout.error() : fences.error());
+    const auto socket_inspector = MakeKernelInspector(board_);
+    if (!fences || !socket_inspector) return Fail(fences ? socket_inspector.error() : fences.error());
     shared_->fences = *fences;
-    shared_->lookout = *lookout;
+    shared_->socket_inspector = *socket_inspector;
     for (size_t i = 0; i < options_.gateway.threads; ++i) {
       if (auto added = AddLane(); !added) return added;
     }

@@ -15,7 +15,7 @@ constexpr size_t kMostDoubts = 128;           // Half of the places that the fen
 void Siblings::Exchange(SiblingNote own, Standing standing, Instant now) {
   const bool company = standing.leaves || !home_.alone();
   if (!company && !had_company_) return;
-  resp::Roster& roster = shared_.activity.roster;
+  resp::ClientRegistry& roster = shared_.activity.roster;
   if (!std::exchange(had_company_, true)) {
     roster.known_as_of.Set({});
     shared_.has_siblings = true;
@@ -72,19 +72,19 @@ void Siblings::Doubt(const std::vector<SiblingNote>& notes, Instant now) {
   for (const gateway::Sender& sender : senders) {
     if (auto known = before.extract(sender); known && shared_.fences->Renew(*known.mapped(), shared_.id, now)) {
       doubts_.insert(std::move(known));
-    } else if (gateway::Fences::Fence* doubt = shared_.fences->PostDoubt(sender, shared_.id, now)) {
+    } else if (gateway::SenderQuarantine::Fence* doubt = shared_.fences->PostDoubt(sender, shared_.id, now)) {
       doubt->has_input = true;
       doubts_[sender] = doubt;
       // It may have taken the place of one that had lapsed.
       std::erase_if(before, [doubt](const auto& entry) { return entry.second == doubt; });
     }
   }
-  shared_.lookout->Overlook(std::move(doubted));
+  shared_.socket_inspector->Overlook(std::move(doubted));
   Withdraw(before);
 }
 
 void Siblings::Withdraw(const Doubts& doubts) const {
-  for (const auto& [sender, doubt] : doubts) gateway::Fences::Withdraw(*doubt, shared_.id);
+  for (const auto& [sender, doubt] : doubts) gateway::SenderQuarantine::Withdraw(*doubt, shared_.id);
 }
 
 }  // namespace tercet::cli

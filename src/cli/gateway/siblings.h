@@ -27,7 +27,7 @@ class Siblings {
   void OnArrival();
 
  private:
-  using Doubts = std::map<gateway::Sender, gateway::Fences::Fence*>;
+  using Doubts = std::map<gateway::Sender, gateway::SenderQuarantine::Fence*>;
 
   void Doubt(const std::vector<SiblingNote>& notes, Instant now);
   void Withdraw(const Doubts& doubts) const;

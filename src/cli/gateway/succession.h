@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "gateway/connection_state.h"
-#include "resp/commands/roster.h"
+#include "resp/commands/client_registry.h"
 
 namespace tercet::cli {
 

@@ -91,19 +91,19 @@ bool AdminServer::Recorded(NodeId node) const {
 }
 
 Result<AdminReply> AdminServer::Remove(const std::string& name, uint64_t command) {
-  const Outlook outlook = context_.look();
-  const Node* node = outlook.roster.FindByName(name);
-  if (node == nullptr) return RemoveUnlisted(outlook, name);
+  const StatusInput status_input = context_.look();
+  const Node* node = status_input.roster.FindByName(name);
+  if (node == nullptr) return RemoveUnlisted(status_input, name);
   const NodeId id = node->id();
   const bool called_off =
-      command != 0 ? outlook.roster.orders().commands.Stands(id, Incarnation{command}) == false
+      command != 0 ? status_input.roster.orders().commands.Stands(id, Incarnation{command}) == false
                    : called_off_at_.contains(id) && runtime_.Now() - called_off_at_.at(id) < kOldCommandAsksWithin;
   if (called_off)
     return Fail(Code::kInvalid,
                 fmt::format("this removal of {} was called off, or has ended: see `tercet status`", name));
   // One that can't work may never finish deleting what it keeps, so the others' copies must speak for it.
-  const bool dead = outlook.detector.Of(id).health == Detector::Health::kDown;
-  const bool mute = dead || outlook.fleet.Of(id).stalled;
+  const bool dead = status_input.detector.Of(id).health == Detector::Health::kDown;
+  const bool mute = dead || status_input.model.Of(id).stalled;
   std::optional<uint64_t>& drained_at = members_.Of(id).drained_at;
   const auto wait = [&](std::string why) {
     drained_at.reset();
@@ -113,8 +113,8 @@ Result<AdminReply> AdminServer::Remove(const std::string& name, uint64_t command
   // A drain that has begun goes on when it can, so it must not be reported as refused.
   const auto refuse = [&](const std::string& why, const std::string& state) -> Result<AdminReply> {
     if (node->record.draining) return wait(state + ": " + why);
-    if (!outlook.acting) return wait(kStillHearing);  // It may yet learn of such a drain, and of more nodes.
-    members_.SetDraining(id, false);                  // This overrules an order that only an old etcd still has.
+    if (!status_input.acting) return wait(kStillHearing);  // It may yet learn of such a drain, and of more nodes.
+    members_.SetDraining(id, false);                       // This overrules an order that only an old etcd still has.
     return Fail(Code::kInvalid, why);
   };
   if (!dead && node->report.load.set_aside_files > 0) {
@@ -124,20 +124,21 @@ Result<AdminReply> AdminServer::Remove(const std::string& name, uint64_t command
                               name, node->report.load.set_aside_files),
                   "the drain can't end");
   }
-  if (const Result<> allowed = CheckRemoval(outlook.fleet, node->info()); !allowed)
+  if (const Result<> allowed = CheckRemoval(status_input.model, node->info()); !allowed)
     return refuse(allowed.error().message, "the drain is suspended");
   members_.SetDraining(id, true);
   if (command != 0) members_.NoteDrainCommand(id, command);
-  if (std::string progress = mute ? StillNeeded(outlook, node->info()) : DrainProgress(outlook, *node);
+  if (std::string progress = mute ? StillNeeded(status_input, node->info()) : DrainProgress(status_input, *node);
       !progress.empty())
     return wait(std::move(progress));
   if (!dead && !drained_at) drained_at = node->sequence;
   // Its last report may be from before it took its last files, and so may the next, which can be on its way.
   if (!dead && node->sequence < *drained_at + 2)
     return AdminReply{.text = fmt::format("{} has yet to confirm that it keeps nothing", name)};
-  if (!AllSettled(outlook))
+  if (!AllSettled(status_input))
     return AdminReply{.text = fmt::format("{} stays until every shard serves: see `tercet status`", name)};
-  const Emptier::State files = mute ? Emptier::State::kUnable : emptier_.Advance(*node, ArchiveLagFor(outlook, *node));
+  const Emptier::State files =
+      mute ? Emptier::State::kUnable : emptier_.Advance(*node, ArchiveLagFor(status_input, *node));
   if (files == Emptier::State::kAwaitsArchive)
     return AdminReply{.text =
                           name + " may hold log that the archive lacks. If that lasts, mend the archive or stop it"};
@@ -145,16 +146,16 @@ Result<AdminReply> AdminServer::Remove(const std::string& name, uint64_t command
   runtime_.Log(Severity::kInfo, fmt::format("{} is removed", name));
   emptier_.Forget(id);
   members_.Remove(id, files == Emptier::State::kEmpty);
-  return RemoveUnlisted(outlook, name);
+  return RemoveUnlisted(status_input, name);
 }
 
-Result<AdminReply> AdminServer::RemoveUnlisted(const Outlook& outlook, const std::string& name) const {
-  const Removal* removal = outlook.roster.FindRemoved(name);
+Result<AdminReply> AdminServer::RemoveUnlisted(const StatusInput& status_input, const std::string& name) const {
+  const Removal* removal = status_input.roster.FindRemoved(name);
   // After etcd has been emptied the node may only be late, and its drain already under way.
-  if (!outlook.acting) return AdminReply{.text = kStillHearing};
+  if (!status_input.acting) return AdminReply{.text = kStillHearing};
   if (removal == nullptr) return NoSuchNode(name);
   // If etcd has gone back, the node may have joined again since, and have files that no placement tells of.
-  if (std::string need = removal->witnessed ? "" : StillNeeded(outlook, removal->info); !need.empty())
+  if (std::string need = removal->witnessed ? "" : StillNeeded(status_input, removal->info); !need.empty())
     return AdminReply{.text = std::move(need)};
   if (!Recorded(removal->info.process.node)) return AdminReply{.text = fmt::format("{} is being forgotten", name)};
   return AdminReply{.finished = true,
@@ -175,14 +176,14 @@ void AdminServer::Tick() {
       placeholders.push_back(id);
   }
   if (placeholders.empty()) return;
-  const Outlook outlook = context_.look();
-  if (!AllSettled(outlook)) return;
+  const StatusInput status_input = context_.look();
+  if (!AllSettled(status_input)) return;
   size_t weighed = 0;
   for (const NodeId id : placeholders) {
-    if (!std::ranges::all_of(outlook.fleet.Of(id).duties, &std::set<ShardId>::empty)) continue;
+    if (!std::ranges::all_of(status_input.model.Of(id).duties, &std::set<ShardId>::empty)) continue;
     if (++weighed > kTidiedAtOnce) return;
     const Node& node = members_.Of(id);
-    if (!CheckRemoval(outlook.fleet, node.info()) || !StillNeeded(outlook, node.info()).empty()) continue;
+    if (!CheckRemoval(status_input.model, node.info()) || !StillNeeded(status_input, node.info()).empty()) continue;
     runtime_.Log(Severity::kInfo, fmt::format("{} is forgotten, as no shard needs it", node.info().name));
     members_.Expel(id);
   }

@@ -27,7 +27,7 @@ class AdminServer : public Operation {
   Result<AdminReply> Remove(const std::string& name, uint64_t command);
   // Whether what was ordered about the node would outlast the loss of etcd, or of this controller.
   bool Recorded(NodeId node) const;
-  Result<AdminReply> RemoveUnlisted(const Outlook& outlook, const std::string& name) const;
+  Result<AdminReply> RemoveUnlisted(const StatusInput& status_input, const std::string& name) const;
 
   const OperationContext& context_;
   Runtime& runtime_;

@@ -393,9 +393,9 @@ void Archivist::OnCheckIn(const CheckIn& check_in, CheckInReply& reply) {
   }
 }
 
-void Archivist::Describe(Outlook& outlook) const {
+void Archivist::Describe(StatusInput& status_input) const {
   if (!order().on()) return;
-  ArchiveView& view = outlook.archive.emplace();
+  ArchiveView& view = status_input.archive.emplace();
   view.order = order();
   const RestorePoint latest = LatestPoint();
   view.latest = latest.second;

@@ -37,7 +37,7 @@ class Archivist : public Operation {
 
   void Tick() override;
   void OnCheckIn(const CheckIn& check_in, CheckInReply& reply) override;
-  void Describe(Outlook& outlook) const override;
+  void Describe(StatusInput& status_input) const override;
 
  private:
   using Stage = ArchiveOrder::Stage;

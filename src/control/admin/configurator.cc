@@ -109,7 +109,7 @@ void Configurator::Enforce(const SharedSettings& changes) {
   if (!Merge(in_force_, changes)) return;
   Settings settings = own_;
   Impose(in_force_, settings);
-  parts_.fleet.Require(settings.backup_copies, settings.least_zones);
+  parts_.model.Require(settings.backup_copies, settings.least_zones);
   parts_.publisher.SetSettings(in_force_);
   if (const std::string warning = Overruled(in_force_, Given(own_)); !warning.empty())
     runtime_.Log(Severity::kWarning, warning);

@@ -19,7 +19,7 @@ class Configurator {
  public:
   struct Parts {
     MetadataStore& metadata_store;
-    Fleet& fleet;
+    ClusterModel& model;
     Publisher& publisher;
     const Membership& members;
     const ControlWatch& watch;

@@ -13,12 +13,12 @@ constexpr Duration kPatience = 40s;
 
 }  // namespace
 
-Duration ArchiveLagFor(const Outlook& outlook, const Node& node) {
-  const bool ships = std::ranges::any_of(outlook.roster.nodes(), [](const auto& entry) {
+Duration ArchiveLagFor(const StatusInput& status_input, const Node& node) {
+  const bool ships = std::ranges::any_of(status_input.roster.nodes(), [](const auto& entry) {
     return entry.second.info().role == Role::kBackup && !entry.second.record.draining;
   });
-  if (!outlook.archive || !ships || node.info().role == Role::kMerge) return 0s;
-  return std::chrono::milliseconds(outlook.archive->lag_ms);
+  if (!status_input.archive || !ships || node.info().role == Role::kMerge) return 0s;
+  return std::chrono::milliseconds(status_input.archive->lag_ms);
 }
 
 Emptier::State Emptier::Advance(const Node& node, Duration archive_lag) {

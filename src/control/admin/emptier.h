@@ -3,7 +3,7 @@
 #include <map>
 
 #include "control/nodes/roster.h"
-#include "control/status/outlook.h"
+#include "control/status/status_input.h"
 
 namespace tercet::control {
 
@@ -39,6 +39,6 @@ class Emptier {
 };
 
 // Zero if the node keeps no log, or if no backup stays that could ship it.
-Duration ArchiveLagFor(const Outlook& outlook, const Node& node);
+Duration ArchiveLagFor(const StatusInput& status_input, const Node& node);
 
 }  // namespace tercet::control

@@ -23,7 +23,7 @@ struct OperationContext {
   Configurator& configurator;
   Upgrader& upgrader;
   StatusCache& status;
-  std::function<Outlook()> look;
+  std::function<StatusInput()> look;
   std::function<Result<AdminReply>(uint32_t nodes)> create;
   std::function<Result<AdminReply>()> confirm_nodes;
 };
@@ -42,7 +42,7 @@ class Operation {
   // Sees each report of a node that is admitted, and may add to the answer.
   virtual void OnCheckIn(const CheckIn& /*check_in*/, CheckInReply& /*reply*/) {}
   // Adds what status should show of it.
-  virtual void Describe(Outlook& /*outlook*/) const {}
+  virtual void Describe(StatusInput& /*status input*/) const {}
 };
 
 }  // namespace tercet::control

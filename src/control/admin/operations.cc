@@ -72,8 +72,8 @@ void Operations::OnCheckIn(const CheckIn& check_in, CheckInReply& reply) {
   for (const auto& operation : all_) operation->OnCheckIn(check_in, reply);
 }
 
-void Operations::Describe(Outlook& outlook) const {
-  for (const auto& operation : all_) operation->Describe(outlook);
+void Operations::Describe(StatusInput& status_input) const {
+  for (const auto& operation : all_) operation->Describe(status_input);
 }
 
 }  // namespace tercet::control

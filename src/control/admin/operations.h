@@ -22,7 +22,7 @@ class Operations {
   Operation& operator[](size_t row) { return *all_[row]; }
   void Tick();
   void OnCheckIn(const CheckIn& check_in, CheckInReply& reply);
-  void Describe(Outlook& outlook) const;
+  void Describe(StatusInput& status_input) const;
 
  private:
   const OperationContext context_;

@@ -182,14 +182,15 @@ std::string Purger::Unreached() const {
 Result<AdminReply> Purger::Outcome() const {
   if (const std::string rest = Unreached(); !rest.empty())
     return Fail(Code::kInvalid, "the purge has erased all that it can reach, which is not enough." + rest);
-  const Outlook outlook = context_.look();
-  std::string archive = outlook.archive
+  const StatusInput status_input = context_.look();
+  std::string archive = status_input.archive
                             ? fmt::format(
                                   "The archive in {} still holds it, until its --keep-for has passed and its older "
                                   "bases have gone.",
-                                  outlook.archive->order.place)
+                                  status_input.archive->order.place)
                             : "The archive is off. Whatever it wrote earlier is unchanged.";
-  if (outlook.archive && outlook.archive->keeps_old_versions) archive += fmt::format("\n{}", kOldVersionsWarning);
+  if (status_input.archive && status_input.archive->keeps_old_versions)
+    archive += fmt::format("\n{}", kOldVersionsWarning);
   const std::string text = fmt::format(
       "Purged. What was deleted, overwritten or expired before this command has left the logs, tops and deep files of "
       "all {} nodes.\nNo node has files in set-aside/.\n{}\nEarlier snapshots hold it until you delete them.\n"

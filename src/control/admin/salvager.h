@@ -38,8 +38,8 @@ class Salvager {
     std::string told = "Calling the write nodes that are down.";
   };
 
-  Result<AdminReply> Begin(const Outlook& outlook, const SalvageOptions& options);
-  Result<AdminReply> Advance(const Outlook& outlook, const SalvageOptions& options);
+  Result<AdminReply> Begin(const StatusInput& status_input, const SalvageOptions& options);
+  Result<AdminReply> Advance(const StatusInput& status_input, const SalvageOptions& options);
   // Keeps the order's survivors up to date, and returns whether they are.
   bool SeekSurvivors();
 

@@ -9,11 +9,11 @@ constexpr Duration kOrdinarySave = 3s;
 
 }  // namespace
 
-void TimeConfirmer::ReadClocks(const Outlook& outlook) {
+void TimeConfirmer::ReadClocks(const StatusInput& status_input) {
   readings_ = std::make_unique<Readings>();
   readings_->asked_at = context_.runtime.Now();
-  for (const auto& [id, node] : outlook.roster.nodes()) {
-    if (outlook.detector.SeemsDown(id)) continue;
+  for (const auto& [id, node] : status_input.roster.nodes()) {
+    if (status_input.detector.SeemsDown(id)) continue;
     ++readings_->unanswered;
     context_.peers.Call(
         id, AskWallClock{}, ClusterClock::kError,
@@ -25,9 +25,9 @@ void TimeConfirmer::ReadClocks(const Outlook& outlook) {
 }
 
 // Each round of readings is judged once.
-bool TimeConfirmer::ClocksAreBelieved(const Outlook& outlook) {
+bool TimeConfirmer::ClocksAreBelieved(const StatusInput& status_input) {
   if (!features::kWallTime.In(context_.cluster.version)) return true;
-  if (!readings_ || context_.runtime.Now() - readings_->asked_at > 3 * ClusterClock::kError) ReadClocks(outlook);
+  if (!readings_ || context_.runtime.Now() - readings_->asked_at > 3 * ClusterClock::kError) ReadClocks(status_input);
   if (readings_->unanswered > 0) return false;
   const std::unique_ptr<Readings> readings = std::exchange(readings_, nullptr);
   // The margin keeps it from waiting for a doubt that never comes.
@@ -49,17 +49,17 @@ bool TimeConfirmer::ClocksAreBelieved(const Outlook& outlook) {
 }
 
 Result<AdminReply> TimeConfirmer::Handle(const ConfirmTime& /*request*/) {
-  const Outlook outlook = context_.look();
+  const StatusInput status_input = context_.look();
   bool finished = heard_nodes_;
-  for (const auto& [id, node] : outlook.roster.nodes()) {
-    if ((node.report.doubted_leap_ms == 0 && !node.report.lacks_time) || outlook.detector.SeemsDown(id)) continue;
+  for (const auto& [id, node] : status_input.roster.nodes()) {
+    if ((node.report.doubted_leap_ms == 0 && !node.report.lacks_time) || status_input.detector.SeemsDown(id)) continue;
     context_.peers.Send(id, TrustWallClocks{});
     finished = false;
   }
   if (!finished) {
     readings_.reset();
     unsaved_since_.reset();
-  } else if (ClocksAreBelieved(outlook)) {
+  } else if (ClocksAreBelieved(status_input)) {
     return AdminReply{.finished = true, .text = "The cluster goes by the time that its machines' clocks show."};
   }
   const bool awaits_disks = unsaved_since_ && context_.runtime.Now() - *unsaved_since_ > kOrdinarySave;

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "cluster/cluster_clock.h"
 #include "control/admin/operation.h"
+#include "time/cluster_clock.h"
 
 namespace tercet::control {
 
@@ -27,8 +27,8 @@ class TimeConfirmer final : public Operation {
     Lifetime life;
   };
 
-  void ReadClocks(const Outlook& outlook);
-  bool ClocksAreBelieved(const Outlook& outlook);
+  void ReadClocks(const StatusInput& status_input);
+  bool ClocksAreBelieved(const StatusInput& status_input);
 
   const OperationContext& context_;
   bool heard_nodes_ = false;

@@ -18,8 +18,8 @@ constexpr Duration kMassGrace = 60s;
 
 }  // namespace
 
-Assessor::Assessor(Runtime& runtime, const Roster& roster, const Detector& detector, const Fleet& fleet)
-    : runtime_(runtime), roster_(roster), detector_(detector), slow_node_detector_(runtime, roster, detector, fleet) {}
+Assessor::Assessor(Runtime& runtime, const Roster& roster, const Detector& detector, const ClusterModel& model)
+    : runtime_(runtime), roster_(roster), detector_(detector), slow_node_detector_(runtime, roster, detector, model) {}
 
 void Assessor::Tick() {
   const auto down = std::ranges::count_if(
@@ -55,7 +55,7 @@ Condition Assessor::Assess(const Node& node) const {
 int Assessor::Suspicion(NodeId node) const {
   const Detector::Finding& finding = detector_.Of(node);
   const Diagnosis& diagnosis = slow_node_detector_.Of(node);
-  if (diagnosis.current() != Ailment::kNone || diagnosis.link_stands_out) return 3;
+  if (diagnosis.current() != HealthFault::kNone || diagnosis.link_stands_out) return 3;
   if (runtime_.Now() < finding.in_question_until) return 2;
   return runtime_.Now() < finding.tardy_until ? 1 : 0;
 }

@@ -5,7 +5,7 @@
 #include "control/health/detector.h"
 #include "control/health/slow_node_detector.h"
 #include "control/nodes/roster.h"
-#include "control/placement/fleet.h"
+#include "control/placement/cluster_model.h"
 
 namespace tercet::control {
 
@@ -15,7 +15,7 @@ inline constexpr Duration kLongestAbsence = 10min;
 // Turns what is known of a node into the condition that placement goes by.
 class Assessor {
  public:
-  Assessor(Runtime& runtime, const Roster& roster, const Detector& detector, const Fleet& fleet);
+  Assessor(Runtime& runtime, const Roster& roster, const Detector& detector, const ClusterModel& model);
 
   const SlowNodeDetector& slow_node_detector() const { return slow_node_detector_; }
   Condition Assess(const Node& node) const;

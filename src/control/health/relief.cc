@@ -57,19 +57,19 @@ bool StandsOut(Duration delay, Duration usual, Duration floor) {
 // A late loop delays the other two probes as well, so it is blamed first. Even if it is no later than its peers' loops,
 // a probe that takes only as long as its waits for that loop says nothing of the link or the disk.
 Slowness FindSlowness(const Delays& own, const Delays& usual) {
-  for (const Slowness& each : {Slowness{Ailment::kSlowCpu, own.loop, usual.loop, own.stall},
-                               Slowness{Ailment::kSlowLink, own.link, usual.link, own.link},
-                               Slowness{Ailment::kSlowDisk, own.disk, usual.disk, own.disk}}) {
-    const Duration of_loop = each.cause == Ailment::kSlowCpu ? Duration() : kTurnsPerProbe * own.loop;
+  for (const Slowness& each : {Slowness{HealthFault::kSlowCpu, own.loop, usual.loop, own.stall},
+                               Slowness{HealthFault::kSlowLink, own.link, usual.link, own.link},
+                               Slowness{HealthFault::kSlowDisk, own.disk, usual.disk, own.disk}}) {
+    const Duration of_loop = each.cause == HealthFault::kSlowCpu ? Duration() : kTurnsPerProbe * own.loop;
     if (StandsOut(each.delay, each.usual, std::max(kLeastSlowness, of_loop))) return each;
   }
   return {};
 }
 
 std::string Describe(const Slowness& slowness) {
-  const char* what = slowness.cause == Ailment::kSlowCpu    ? "input waits for its event loop for"
-                     : slowness.cause == Ailment::kSlowLink ? "a round trip takes"
-                                                            : "a sync takes";
+  const char* what = slowness.cause == HealthFault::kSlowCpu    ? "input waits for its event loop for"
+                     : slowness.cause == HealthFault::kSlowLink ? "a round trip takes"
+                                                                : "a sync takes";
   return fmt::format("{} {}, against {} for its peers", what, FormatDuration(slowness.delay),
                      FormatDuration(slowness.usual));
 }
@@ -84,9 +84,9 @@ Relief JudgeRelief(const ReliefFacts& facts) {
   if (!facts.slowness) return Relief::kSound;
   // Replays and listings take turns with requests, so alone they make no loop hopelessly late.
   const bool burdened = (facts.gained && delay < kHopelessDelay) || facts.load > kFairLoad ||
-                        (cause == Ailment::kSlowCpu && facts.peers_busy > kBusyLoop);
+                        (cause == HealthFault::kSlowCpu && facts.peers_busy > kBusyLoop);
   // More requests make no stall longer, but they do fill the queue of a link or a disk.
-  if (burdened && idle < kMostIdleOfLoad * (cause == Ailment::kSlowCpu ? 1 : facts.load)) return Relief::kBusy;
+  if (burdened && idle < kMostIdleOfLoad * (cause == HealthFault::kSlowCpu ? 1 : facts.load)) return Relief::kBusy;
   if (!facts.spared) return Relief::kIndispensable;
   if (!Harms(facts.wait, facts.usual_wait)) return Relief::kNoHarm;
   if (kDelaysPerWait * delay < std::min(facts.wait, kLongestProbe)) return Relief::kNotItsFault;
@@ -95,7 +95,7 @@ Relief JudgeRelief(const ReliefFacts& facts) {
   // A share that has come back in part must be able to go again.
   if (facts.restraint == Restraint::kQuiet && !facts.relieved) return Relief::kFutile;
   // Less work may be all that a weak CPU needs. It ends no stall, and makes no link or disk prompt.
-  return cause == Ailment::kSlowCpu && idle < kLeastHarm && delay < kHopelessDelay ? Relief::kHalf : Relief::kAll;
+  return cause == HealthFault::kSlowCpu && idle < kLeastHarm && delay < kHopelessDelay ? Relief::kHalf : Relief::kAll;
 }
 
 ReliefText TextOf(Relief relief) {

@@ -19,7 +19,7 @@
 #include <string>
 
 #include "base/units.h"
-#include "cluster/ailment.h"
+#include "cluster/health_fault.h"
 #include "cluster/report.h"
 
 namespace tercet::control {
@@ -36,12 +36,12 @@ Delays DelaysOf(const Vitals& vitals);
 
 // A delay in which a node stands out.
 struct Slowness {
-  Ailment cause = Ailment::kNone;
+  HealthFault cause = HealthFault::kNone;
   Duration delay{};
   Duration usual{};
   Duration idle{};  // The part of the delay that is not known to be spent on work.
 
-  explicit operator bool() const { return cause != Ailment::kNone; }
+  explicit operator bool() const { return cause != HealthFault::kNone; }
 };
 
 // Whether the delay is over `floor`, and far over what is usual.

@@ -91,8 +91,8 @@ bool HasRoomForFiles(const Node& node, const Diagnosis& diagnosis) {
 
 bool LacksMostFiles(const Node& node) { return node.report.deep.missing_bytes > node.report.deep.deep_bytes; }
 
-void Blame(Diagnosis& diagnosis, Ailment ailment, std::string evidence = "") {
-  diagnosis.ailment = ailment;
+void Blame(Diagnosis& diagnosis, HealthFault health_fault, std::string evidence = "") {
+  diagnosis.health_fault = health_fault;
   diagnosis.evidence = std::move(evidence);
   diagnosis.recovering = false;
 }
@@ -101,8 +101,9 @@ void Blame(Diagnosis& diagnosis, Ailment ailment, std::string evidence = "") {
 
 SlowNodeDetector::Chart::Chart() : duties(kDutyPace), files(kFilePace) {}
 
-SlowNodeDetector::SlowNodeDetector(Runtime& runtime, const Roster& roster, const Detector& detector, const Fleet& fleet)
-    : runtime_(runtime), roster_(roster), detector_(detector), fleet_(fleet), ticked_at_(runtime.Now()) {
+SlowNodeDetector::SlowNodeDetector(Runtime& runtime, const Roster& roster, const Detector& detector,
+                                   const ClusterModel& model)
+    : runtime_(runtime), roster_(roster), detector_(detector), model_(model), ticked_at_(runtime.Now()) {
   for (Norm& norm : norms_) norm.files_tight_at = ticked_at_;
   for (const auto& [id, node] : roster.nodes()) {
     trial_.Resume(id, node.record.ration.trial, ticked_at_);
@@ -116,7 +117,7 @@ SlowNodeDetector::SlowNodeDetector(Runtime& runtime, const Roster& roster, const
 Ration SlowNodeDetector::RationOf(NodeId node) const {
   const Chart& chart = charts_.at(node);
   const bool full = chart.duties.full() && chart.files.full();
-  return {full ? Ailment::kNone : chart.diagnosis.ailment, chart.duties.Keep(), chart.files.Keep(),
+  return {full ? HealthFault::kNone : chart.diagnosis.health_fault, chart.duties.Keep(), chart.files.Keep(),
           trial_.node() == node ? trial_.Keep() : KeptTrial()};
 }
 
@@ -135,11 +136,11 @@ SlowNodeDetector::Chart& SlowNodeDetector::ChartOf(const Node& node) {
     chart.process = process;
     chart.usual_at = chart.fed_at = runtime_.Now();
     const Ration& ration = node.record.ration;
-    chart.relieved = !Disables(ration.ailment) && ration.duties.steps_down > 0;
+    chart.relieved = !Disables(ration.health_fault) && ration.duties.steps_down > 0;
     chart.duties.Resume(ration.duties, runtime_.Now());
     chart.files.Resume(ration.files, runtime_.Now());
     chart.diagnosis = {
-        .ailment = ration.ailment, .capacity = chart.duties.share(), .file_capacity = chart.files.share()};
+        .health_fault = ration.health_fault, .capacity = chart.duties.share(), .file_capacity = chart.files.share()};
   }
   return chart;
 }
@@ -168,7 +169,7 @@ uint64_t SlowNodeDetector::LinkDelayOf(const Node& node, const Chart& chart) con
   // What the node would say, if its reports got through.
   if (detector_.Choked(node.id())) return kReportInterval / 1us;
   if (!InOutage(node.id())) return node.report.load.vitals.link_delay_us;
-  return detector_.Of(node.id()).outages > 1 || chart.diagnosis.ailment == Ailment::kSlowLink
+  return detector_.Of(node.id()).outages > 1 || chart.diagnosis.health_fault == HealthFault::kSlowLink
              ? chart.outage_link_delay_us
              : 0;
 }
@@ -191,7 +192,7 @@ SlowNodeDetector::Patient SlowNodeDetector::Admit(const Node& node) {
 
 void SlowNodeDetector::NoteGains(const Node& node, Chart& chart) {
   const Instant now = runtime_.Now();
-  const Worker& worker = fleet_.Of(node.id());
+  const Worker& worker = model_.Of(node.id());
   const size_t shards =
       worker.shards(Duty::kOwner).size() + worker.shards(Duty::kMerger).size() + worker.shards(Duty::kBackup).size();
   if (std::exchange(chart.shards, shards) >= shards || !laid_out_) return;
@@ -263,7 +264,7 @@ void SlowNodeDetector::Tick() {
   for (size_t role = 0; role < by_role.size(); ++role) {
     for (const Patient& patient : by_role[role]) {
       Diagnosis& diagnosis = patient.chart->diagnosis;
-      const Ailment before = diagnosis.current();
+      const HealthFault before = diagnosis.current();
       diagnosis.symptoms.Note(patient.node->report, elapsed);
       diagnosis.recovering = true;
       diagnosis.relief = Relief::kSound;
@@ -289,7 +290,7 @@ void SlowNodeDetector::Survey(const std::vector<Patient>& patients, Duration ela
     copying = copying || node->copied_bytes.rate() > 0;
     if (chart->diagnosis.disabled() || node->record.draining) continue;
     ++norm.nodes;
-    if (chart->diagnosis.ailment == Ailment::kTrailingLog && !chart->duties.full()) ++norm.trailing;
+    if (chart->diagnosis.health_fault == HealthFault::kTrailingLog && !chart->duties.full()) ++norm.trailing;
     if (chart->duties.share() < 0.5) continue;
     working.push_back(&patient);
     if (!chart->slow_since && runtime_.Now() >= chart->trailing_until) ++norm.sound;
@@ -320,24 +321,26 @@ void SlowNodeDetector::CheckAbility(const Patient& patient) {
   Diagnosis& diagnosis = chart.diagnosis;
   const Vitals& vitals = node.report.load.vitals;
   const Duration wait = FromMicroseconds(vitals.disk_wait_us);
-  const bool hung = DiskAilment(vitals) == Ailment::kHungDisk && StandsOut(wait, usual_disk_wait_, {});
+  const bool hung = DiskHealthFault(vitals) == HealthFault::kHungDisk && StandsOut(wait, usual_disk_wait_, {});
 
   if (node.report.load.disk_full) chart.full_until = now + kFullProbation;
   if (hung || !vitals.disk_error.empty()) {
     chart.duties.Cut(now, true);
     chart.relieved = false;
     chart.stalled_until = now + std::min(chart.duties.patience() / 4, kLongestStallProbation);
-    hung ? Blame(diagnosis, Ailment::kHungDisk,
+    hung ? Blame(diagnosis, HealthFault::kHungDisk,
                  fmt::format("a call to its disk has waited for {}", FormatDuration(wait)))
-         : Blame(diagnosis, Ailment::kFailingDisk, vitals.disk_error);
+         : Blame(diagnosis, HealthFault::kFailingDisk, vitals.disk_error);
   } else if (!node.record.address_fault.empty()) {
     // A dial also times out on a link that is flooded, as a thin one is by its trial.
     const bool flooded = diagnosis.trial_bytes_per_second > 0 || detector_.Choked(node.id()) ||
                          FromMicroseconds(vitals.link_delay_us) >= kReportInterval;
-    Blame(diagnosis, flooded && diagnosis.ailment == Ailment::kSlowLink ? Ailment::kSlowLink : Ailment::kWrongAddress,
+    Blame(diagnosis,
+          flooded && diagnosis.health_fault == HealthFault::kSlowLink ? HealthFault::kSlowLink
+                                                                      : HealthFault::kWrongAddress,
           node.record.address_fault);
   } else if (now < chart.full_until && now >= chart.stalled_until) {
-    Blame(diagnosis, Ailment::kFullDisk);
+    Blame(diagnosis, HealthFault::kFullDisk);
   }
   const uint64_t room = node.report.deep.room_bytes;
   if (std::max(room, diagnosis.room_bytes) - std::min(room, diagnosis.room_bytes) > diagnosis.room_bytes / 10) {
@@ -360,8 +363,8 @@ Duration SlowNodeDetector::Harm(const std::vector<Patient>& owners, NodeId node,
 // A commit waits for the faster of two members, so one that is slow mostly delays nobody.
 Duration SlowNodeDetector::WaitForVotes(const Node& node, Duration delay) const {
   Duration commit{};
-  for (const ShardId shard : fleet_.Of(node.id()).shards(Duty::kMember)) {
-    const Node* owner = roster_.Find(fleet_.placement(shard)->owner().node);
+  for (const ShardId shard : model_.Of(node.id()).shards(Duty::kMember)) {
+    const Node* owner = roster_.Find(model_.placement(shard)->owner().node);
     if (owner == nullptr || InOutage(owner->id()) || charts_.at(owner->id()).slow_since) continue;
     const Duration p99 = FromMicroseconds(owner->report.load.commit_p99_us);
     if (p99 < kVotesPerCommit * delay) commit = std::max(commit, p99);
@@ -382,10 +385,10 @@ Slowness SlowNodeDetector::SlownessOf(const Patient& patient, const Norm& norm) 
   Slowness slowness = FindSlowness(own, usual);
   const bool on_trial = chart.diagnosis.trial_bytes_per_second > 0;
   if (!slowness && on_trial && chart.diagnosis.link_stands_out)
-    slowness = {Ailment::kSlowLink, own.link, usual.link, own.link};
+    slowness = {HealthFault::kSlowLink, own.link, usual.link, own.link};
   if (!slowness) chart.usual_at = now;
   // Rounds of late pings have taken their time already, and a node that floods on is soon taken for dead.
-  const bool choked = slowness.cause == Ailment::kSlowLink && detector_.Choked(node.id());
+  const bool choked = slowness.cause == HealthFault::kSlowLink && detector_.Choked(node.id());
   const Duration needed = lone ? kLoneStandsOutFor : chart.slow_since || choked ? 0s : kStandsOutFor;
   return now - chart.usual_at > needed ? slowness : Slowness();
 }
@@ -409,7 +412,7 @@ ReliefFacts SlowNodeDetector::FactsOf(const Patient& patient, const Norm& norm, 
   if (Harms(facts.wait, facts.usual_wait)) {
     chart.harmed_for += elapsed;
     // A link's part of the wait shows only once it has lasted for that long.
-    if (chart.diagnosis.link_stands_out && facts.slowness.cause == Ailment::kSlowLink)
+    if (chart.diagnosis.link_stands_out && facts.slowness.cause == HealthFault::kSlowLink)
       chart.harmed_for = std::max(chart.harmed_for, kProbesLag + kStandsOutFor);
     chart.harmed_at = now;
   } else if (now - chart.harmed_at > kSpellGap) {
@@ -420,7 +423,7 @@ ReliefFacts SlowNodeDetector::FactsOf(const Patient& patient, const Norm& norm, 
   const auto ratio = [](double own, double usual, double trifle) { return (own + trifle) / (usual + trifle); };
   facts.load = std::max({1.0, ratio(BytesOf(node), norm.bytes, kTriflingBytes),
                          ratio(node.client_bytes.rate(), norm.client_bytes, kTriflingBytes)});
-  if (facts.slowness.cause == Ailment::kSlowCpu)
+  if (facts.slowness.cause == HealthFault::kSlowCpu)
     facts.load = std::max(facts.load, ratio(RequestsOf(node), norm.requests, kTriflingRequests));
   // The shards that a relieved node gets back are its test, and no excuse.
   const bool relapse = chart.relieved && now - chart.duties.changed_at() < 2 * kWorkingIn;
@@ -455,16 +458,16 @@ void SlowNodeDetector::RationDuties(const Patient& patient, Norm& norm, const st
   Chart& chart = *patient.chart;
   Diagnosis& diagnosis = chart.diagnosis;
   const ReliefFacts facts = FactsOf(patient, norm, elapsed);
-  const Ailment cause = facts.slowness.cause;
+  const HealthFault cause = facts.slowness.cause;
   diagnosis.relief = JudgeRelief(facts);
   diagnosis.wait = facts.wait;
 
   const double share = chart.duties.share();
   // A node that is back from an outage has lost its duties already, so it costs nothing to keep them away.
   const unsigned outages = detector_.Of(node.id()).outages;
-  const bool bad_return = cause == Ailment::kSlowLink && (Unproven(node) || (outages > 1 && NewlyBack(node.id())));
+  const bool bad_return = cause == HealthFault::kSlowLink && (Unproven(node) || (outages > 1 && NewlyBack(node.id())));
   // So has one whose late loop passed for a crash. It harms nobody now, but would as soon as it got a shard back.
-  const bool would_harm = node.info().role == Role::kWrite && chart.shards == 0 && cause == Ailment::kSlowCpu &&
+  const bool would_harm = node.info().role == Role::kWrite && chart.shards == 0 && cause == HealthFault::kSlowCpu &&
                           diagnosis.relief == Relief::kNoHarm && Harms(facts.slowness.delay, facts.usual_wait);
   if ((bad_return || would_harm) && facts.spared) {
     chart.duties.Cut(now, true);
@@ -481,8 +484,8 @@ void SlowNodeDetector::RationDuties(const Patient& patient, Norm& norm, const st
   if (facts.slowness && chart.duties.share() == 0) diagnosis.relief = Relief::kAll;
   const bool trails = TakeVotesOfTrailer(patient, norm, facts.spared);
 
-  // A loop that is late with work is no ailment.
-  if (facts.slowness && (cause != Ailment::kSlowCpu || diagnosis.relief != Relief::kBusy)) {
+  // A loop that is late with work is no health fault.
+  if (facts.slowness && (cause != HealthFault::kSlowCpu || diagnosis.relief != Relief::kBusy)) {
     if (!chart.slow_since && norm.sound > 0) --norm.sound;
     chart.slow_since = chart.slow_since.value_or(chart.usual_at);
     chart.named_until = now + kSpellGap;
@@ -490,7 +493,7 @@ void SlowNodeDetector::RationDuties(const Patient& patient, Norm& norm, const st
     Blame(diagnosis, cause, Describe(facts.slowness));
   } else if (trails) {
     chart.probation_until = now + kTrailingProbation;
-    Blame(diagnosis, Ailment::kTrailingLog);
+    Blame(diagnosis, HealthFault::kTrailingLog);
   } else if (now < chart.named_until) {
     diagnosis.recovering = false;
   }
@@ -503,7 +506,7 @@ void SlowNodeDetector::RationDuties(const Patient& patient, Norm& norm, const st
 bool SlowNodeDetector::MayWithholdFiles(const Node& node) const {
   if (node.info().role == Role::kWrite) return false;
   const bool lacks = node.info().role == Role::kMerge ? node.report.deep.missing_bytes > 0 : LacksMostFiles(node);
-  return lacks || InOutage(node.id()) || Of(node.id()).ailment != Ailment::kNone;
+  return lacks || InOutage(node.id()) || Of(node.id()).health_fault != HealthFault::kNone;
 }
 
 // As behind a link that drops large packets, which no probe shows. Only a backup that lacks more than it has is judged,
@@ -534,30 +537,30 @@ void SlowNodeDetector::RationFiles(const Patient& patient, const Norm& norm) {
   const bool catching_up = !merges && behind && (!lags || !chart.backlog.stuck() || NewlyBack(patient.node->id()));
   // Only its files draw readers to a backup. A distant one that keeps up is a good one.
   const bool weak = chart.slow_since && now - *chart.slow_since > kFileGrace && Harms(patient.wait, norm.wait) &&
-                    diagnosis.ailment == Ailment::kSlowCpu && trial_.restraint() == Restraint::kNone;
+                    diagnosis.health_fault == HealthFault::kSlowCpu && trial_.restraint() == Restraint::kNone;
   // Its link has cost it every file, and copying them back at once is what would break the link again.
   const Detector::Finding& finding = detector_.Of(patient.node->id());
   const bool cut_off = InOutage(patient.node->id()) || !finding.unreachable.empty();
-  const bool flaps = !merges && diagnosis.ailment == Ailment::kSlowLink && finding.outages > 1 &&
+  const bool flaps = !merges && diagnosis.health_fault == HealthFault::kSlowLink && finding.outages > 1 &&
                      patient.node->report.shards_kept == 0 && cut_off;
   if (GetsNoFiles(patient)) {
     chart.files.Cut(now, true);
-    if (diagnosis.recovering) Blame(diagnosis, Ailment::kSlowLink, "none of the files that it lacks get through");
+    if (diagnosis.recovering) Blame(diagnosis, HealthFault::kSlowLink, "none of the files that it lacks get through");
   } else if (flaps || (chart.stalled_since && now - *chart.stalled_since > kFileGrace)) {
     chart.files.Cut(now, true);
   } else if (!behind && !weak) {
-    const bool link_broken = cut_off && diagnosis.ailment == Ailment::kSlowLink;
+    const bool link_broken = cut_off && diagnosis.health_fault == HealthFault::kSlowLink;
     link_broken ? chart.files.Hold(now) : chart.files.Climb(now);
   } else if (catching_up || now - norm.files_tight_at < kFilePace.step) {
     // The last moves must have had time to tell. A newcomer has room only until its share reaches it.
     chart.files.Hold(now);
   } else {
     chart.files.Cut(now, false);
-    if (diagnosis.recovering) Blame(diagnosis, merges ? Ailment::kSlowMerges : Ailment::kTrailingLog);
+    if (diagnosis.recovering) Blame(diagnosis, merges ? HealthFault::kSlowMerges : HealthFault::kTrailingLog);
   }
 }
 
-void SlowNodeDetector::Conclude(const Patient& patient, const Norm& norm, Ailment before) {
+void SlowNodeDetector::Conclude(const Patient& patient, const Norm& norm, HealthFault before) {
   const Chart& chart = *patient.chart;
   Diagnosis& diagnosis = patient.chart->diagnosis;
   const double capacity = std::exchange(diagnosis.capacity, chart.duties.share());
@@ -568,22 +571,22 @@ void SlowNodeDetector::Conclude(const Patient& patient, const Norm& norm, Ailmen
     runtime_.Log(Severity::kWarning, fmt::format("{} loses duties: {}", name, Describe(diagnosis)));
   }
   if (diagnosis.recovering && !diagnosis.stalled && chart.duties.full() && chart.files.full()) {
-    Blame(diagnosis, Ailment::kNone);
+    Blame(diagnosis, HealthFault::kNone);
   }
-  diagnosis.explains_silence = diagnosis.ailment == Ailment::kSlowLink && diagnosis.capacity == 0;
+  diagnosis.explains_silence = diagnosis.health_fault == HealthFault::kSlowLink && diagnosis.capacity == 0;
   const bool on_trial = diagnosis.explains_silence && runtime_.Now() - chart.duties.changed_at() < kLongestTrial;
   double rate = kLinkBytesPerByte * norm.bytes;
   if (!on_trial) rate = Unproven(*patient.node) ? std::min(rate, kMostReturnTrialRate) : 0;
   diagnosis.trial_bytes_per_second = static_cast<uint64_t>(rate);
   diagnosis.news = diagnosis.current() != before;
   if (!diagnosis.news) return;
-  if (diagnosis.current() == Ailment::kNone) return runtime_.Log(Severity::kInfo, name + " is well again");
-  runtime_.Count(fmt::format("control.ailment.{}", TextOf(diagnosis.ailment).name));
+  if (diagnosis.current() == HealthFault::kNone) return runtime_.Log(Severity::kInfo, name + " is well again");
+  runtime_.Count(fmt::format("control.ailment.{}", TextOf(diagnosis.health_fault).name));
   runtime_.Log(Severity::kWarning, fmt::format("{} is unwell: {}", name, Describe(diagnosis)));
 }
 
 std::string Describe(const Diagnosis& diagnosis) {
-  const std::string_view cause = TextOf(diagnosis.ailment).cause;
+  const std::string_view cause = TextOf(diagnosis.health_fault).cause;
   return diagnosis.evidence.empty() ? std::string(cause) : fmt::format("{} ({})", cause, diagnosis.evidence);
 }
 

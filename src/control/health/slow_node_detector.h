@@ -12,14 +12,14 @@
 #include "control/health/relief_trial.h"
 #include "control/health/symptoms.h"
 #include "control/nodes/roster.h"
-#include "control/placement/fleet.h"
+#include "control/placement/cluster_model.h"
 
 namespace tercet::control {
 
 struct Diagnosis {
-  Ailment ailment = Ailment::kNone;
+  HealthFault health_fault = HealthFault::kNone;
   std::string evidence;           // In plain words. May be empty.
-  bool recovering = false;        // The ailment no longer shows, and the node is getting its share back.
+  bool recovering = false;        // The health fault no longer shows, and the node is getting its share back.
   bool news = false;              // The last tick changed current().
   bool explains_silence = false;  // It holds even if the node seems down, as one behind a flooded link does.
   // As in Condition.
@@ -32,11 +32,11 @@ struct Diagnosis {
   uint64_t trial_bytes_per_second = 0;  // See LinkTrial. Zero for none.
   Relief relief = Relief::kSound;
   Duration wait{};               // As in ReliefFacts.
-  bool link_stands_out = false;  // Perhaps by too little to be an ailment.
+  bool link_stands_out = false;  // Perhaps by too little to be a health fault.
 
   bool disabled() const { return stalled || disk_full; }
   // What other nodes should go by. A slow node counts as slow until it has carried a full share again.
-  Ailment current() const { return Disables(ailment) && !disabled() ? Ailment::kNone : ailment; }
+  HealthFault current() const { return Disables(health_fault) && !disabled() ? HealthFault::kNone : health_fault; }
 };
 
 // The cause and its evidence.
@@ -47,7 +47,7 @@ std::string Describe(const Diagnosis& diagnosis);
 // holders that fall behind.
 class SlowNodeDetector {
  public:
-  SlowNodeDetector(Runtime& runtime, const Roster& roster, const Detector& detector, const Fleet& fleet);
+  SlowNodeDetector(Runtime& runtime, const Roster& roster, const Detector& detector, const ClusterModel& model);
 
   void OnReport(NodeId node, const NodeReport& report);
   // To be called about ten times a second.
@@ -133,12 +133,12 @@ class SlowNodeDetector {
   bool MayWithholdFiles(const Node& node) const;
   bool GetsNoFiles(const Patient& patient);
   void RationFiles(const Patient& patient, const Norm& norm);
-  void Conclude(const Patient& patient, const Norm& norm, Ailment before);
+  void Conclude(const Patient& patient, const Norm& norm, HealthFault before);
 
   Runtime& runtime_;
   const Roster& roster_;
   const Detector& detector_;
-  const Fleet& fleet_;
+  const ClusterModel& model_;
   NodeTable<Chart> charts_;
   std::array<Norm, 3> norms_;  // By role.
   Norm norm_of_all_;

@@ -29,7 +29,7 @@ LeaseWatch::LeaseWatch(Runtime& runtime, Peers& peers, Parts parts, Callback<con
 }
 
 void LeaseWatch::Open() {
-  const Keepsake& own = parts_.lessor.keepsake();
+  const ControllerState& own = parts_.lease_granter.controller_state();
   began_blank_ = own.cluster_id != parts_.cluster.cluster_id;
   if (began_blank_) return;
   remembers_ = true;
@@ -42,9 +42,9 @@ void LeaseWatch::NoteRemembered() {
 }
 
 bool LeaseWatch::KeepNew(uint64_t cluster_id) {
-  if (parts_.lessor.keepsake().cluster_id != cluster_id)
-    parts_.lessor.Keep({.cluster_id = cluster_id, .nodes = NodeList()});
-  return parts_.lessor.stored();
+  if (parts_.lease_granter.controller_state().cluster_id != cluster_id)
+    parts_.lease_granter.Keep({.cluster_id = cluster_id, .nodes = NodeList()});
+  return parts_.lease_granter.stored();
 }
 
 void LeaseWatch::Recall(std::vector<NodeInfo> nodes) {
@@ -119,28 +119,29 @@ std::optional<LeaseGrant> LeaseWatch::Grant(const CheckIn& check_in) {
   const Instant now = runtime_.Now();
   if (!remembers_ || check_in.node.role != Role::kWrite || now - parts_.election.renewed_at() > kLongestLeaderOverlap)
     return {};
-  if (parts_.lessor.keepsake().cluster_id != parts_.cluster.cluster_id || confer_at_ == Instant{}) Tick();
+  if (parts_.lease_granter.controller_state().cluster_id != parts_.cluster.cluster_id || confer_at_ == Instant{})
+    Tick();
   renewals_[check_in.node.process] = {now, check_in.marks_seen};
-  return parts_.lessor.GrantFor(check_in.marks_seen);
+  return parts_.lease_granter.GrantFor(check_in.marks_seen);
 }
 
 void LeaseWatch::Mark(const std::vector<ShardId>& ids) {
-  Keepsake news{parts_.cluster.cluster_id};
+  ControllerState news{parts_.cluster.cluster_id};
   for (const ShardId id : ids) news.marks.Raise(id, parts_.shards.GiveUpEpochs(id));
-  parts_.lessor.Keep(news);
+  parts_.lease_granter.Keep(news);
   confer_at_ = runtime_.Now();
 }
 
-void LeaseWatch::TakeMarks(const SalvageMarks& marks) {
+void LeaseWatch::TakeMarks(const EpochFloors& marks) {
   const size_t count = std::min(marks.by_shard.size(), parts_.shards.all().size());
   for (ShardId id = 0; id < count; ++id) parts_.shards.NoteGivenUp(id, marks.Of(id));
 }
 
-// Keepsakes
+// Controller states
 
 const OrderBook& LeaseWatch::KeptOrders() const {
   static const OrderBook kNone;
-  const Keepsake& kept = parts_.lessor.keepsake();
+  const ControllerState& kept = parts_.lease_granter.controller_state();
   return kept.cluster_id == parts_.cluster.cluster_id ? kept.orders : kNone;
 }
 
@@ -149,7 +150,7 @@ bool LeaseWatch::SharesOrders() const {
   if (KeptOrders() != parts_.roster.orders()) return true;
   const auto behind = [this](const auto& entry) {
     const Colleague& colleague = entry.second;
-    return !colleague.tried || (colleague.last && colleague.last->stamp != parts_.lessor.stamp());
+    return !colleague.tried || (colleague.last && colleague.last->stamp != parts_.lease_granter.stamp());
   };
   return runtime_.Now() - orders_changed_at_ < kAnswerTimeout &&
          (!Stored() || std::ranges::any_of(colleagues_, behind));
@@ -167,8 +168,8 @@ void LeaseWatch::Tick() {
 }
 
 void LeaseWatch::KeepNodeList() {
-  const Keepsake& kept = parts_.lessor.keepsake();
-  Keepsake news{parts_.cluster.cluster_id};
+  const ControllerState& kept = parts_.lease_granter.controller_state();
+  ControllerState news{parts_.cluster.cluster_id};
   bool more_marks = false;
   for (const Shard& shard : parts_.shards.all()) {
     news.marks.Raise(shard.record.shard, shard.record.given_up);
@@ -181,13 +182,14 @@ void LeaseWatch::KeepNodeList() {
   };
   if (more_marks || news.orders != kept.orders || kept.cluster_id != news.cluster_id ||
       !std::ranges::equal(news.nodes, kept.nodes, same))
-    parts_.lessor.Keep(news);
+    parts_.lease_granter.Keep(news);
 }
 
 void LeaseWatch::ConferWith(Colleague& colleague) {
   if (std::exchange(colleague.asking, true)) return;
-  Confer confer = parts_.lessor.Greeting();
-  if (remembers_ && (!colleague.last || colleague.last->stamp != confer.stamp)) confer.news = parts_.lessor.keepsake();
+  Confer confer = parts_.lease_granter.Greeting();
+  if (remembers_ && (!colleague.last || colleague.last->stamp != confer.stamp))
+    confer.news = parts_.lease_granter.controller_state();
   peers_.Call(
       peers_.Alias(colleague.address), confer, kAnswerTimeout,
       life_.Bind([this, &colleague](Result<Confer::Reply> reply) { OnConferred(colleague, std::move(reply)); }));
@@ -200,13 +202,13 @@ void LeaseWatch::OnConferred(Colleague& colleague, Result<Confer::Reply> reply) 
   colleague.voted_at.clear();
   if (!reply) return;
   const bool first = !std::exchange(colleague.ever_answered, true);
-  if (std::optional<Keepsake> had = std::exchange(reply->had, {});
+  if (std::optional<ControllerState> had = std::exchange(reply->had, {});
       had && had->cluster_id == parts_.cluster.cluster_id) {
     // It may have been away for long, so its list counts only for a leader that had none, or after a rebuild.
     if (first && (began_blank_ || parts_.cluster.lacks_lists)) Recall(had->nodes);
     NoteRemembered();
     had->nodes.clear();
-    parts_.lessor.Keep(*had);
+    parts_.lease_granter.Keep(*had);
     TakeMarks(had->marks);
   }
   colleague.answered_at = runtime_.Now();
@@ -214,10 +216,11 @@ void LeaseWatch::OnConferred(Colleague& colleague, Result<Confer::Reply> reply) 
   colleague.last = std::move(*reply);
 }
 
-std::vector<LeaseWatch::Lessors> LeaseWatch::KnownLessors() const {
-  std::vector<Lessors> known;
+std::vector<LeaseWatch::LeaseGranters> LeaseWatch::KnownLeaseGranters() const {
+  std::vector<LeaseGranters> known;
   for (const auto& [id, node] : parts_.roster.nodes()) {
-    if (!node.record.lessors.empty() && !Contains(known, node.record.lessors)) known.push_back(node.record.lessors);
+    if (!node.record.lease_granters.empty() && !Contains(known, node.record.lease_granters))
+      known.push_back(node.record.lease_granters);
   }
   return known;
 }
@@ -226,14 +229,14 @@ std::vector<LeaseWatch::Lessors> LeaseWatch::KnownLessors() const {
 
 LeaseWait LeaseWatch::WaitFor(const std::vector<ShardId>& ids) const {
   LeaseWait wait;
-  const std::vector<Lessors> known = KnownLessors();
+  const std::vector<LeaseGranters> known = KnownLeaseGranters();
   for (const auto& [process, name] : Candidates(ids)) {
     if (ended_.contains(process)) continue;
     const auto renewal = renewals_.find(process);
-    if (renewal == renewals_.end() || !parts_.fleet.Runs(process) ||
+    if (renewal == renewals_.end() || !parts_.model.Runs(process) ||
         runtime_.Now() - renewal->second.at > kReportingWithin) {
       AddSilent(process, name, known, wait);
-    } else if (renewal->second.marks_seen != parts_.lessor.marks_stamp()) {
+    } else if (renewal->second.marks_seen != parts_.lease_granter.marks_stamp()) {
       wait.left = std::max(wait.left, kReportInterval);  // It gets them with the answer to its next report.
     }
   }
@@ -241,10 +244,10 @@ LeaseWait LeaseWatch::WaitFor(const std::vector<ShardId>& ids) const {
 }
 
 bool LeaseWatch::MarksAreStored() const {
-  bool any = parts_.lessor.stored();
+  bool any = parts_.lease_granter.stored();
   for (const auto& [address, colleague] : colleagues_) {
     if (!colleague.last) continue;
-    if (colleague.last->marks_stamp != parts_.lessor.marks_stamp()) return false;
+    if (colleague.last->marks_stamp != parts_.lease_granter.marks_stamp()) return false;
     any = true;
   }
   return any;
@@ -253,7 +256,7 @@ bool LeaseWatch::MarksAreStored() const {
 void LeaseWatch::SeekSurvivors(Callback<std::vector<Survivor>> done) {
   std::vector<NodeInfo> silent = NodeList();
   std::erase_if(silent, [this](const NodeInfo& node) {
-    return node.role == Role::kMerge || node.address.port == 0 || parts_.fleet.Runs(node.process);
+    return node.role == Role::kMerge || node.address.port == 0 || parts_.model.Runs(node.process);
   });
   FindSurvivors(peers_, std::move(silent), parts_.election.term(), std::move(done));
 }
@@ -274,7 +277,7 @@ std::map<Process, std::string> LeaseWatch::Candidates(const std::vector<ShardId>
     for (const std::optional<Placement>& placement : {shard.record.active, shard.unsettled}) {
       for (const Process& member : placement.value_or(Placement{}).members) {
         unlisted |= member == kUnlisted;
-        if (member != kUnlisted && !parts_.fleet.Runs(member)) add(member);
+        if (member != kUnlisted && !parts_.model.Runs(member)) add(member);
       }
     }
   }
@@ -286,19 +289,20 @@ std::map<Process, std::string> LeaseWatch::Candidates(const std::vector<ShardId>
   return candidates;
 }
 
-void LeaseWatch::AddSilent(const Process& process, const std::string& name, const std::vector<Lessors>& known,
+void LeaseWatch::AddSilent(const Process& process, const std::string& name, const std::vector<LeaseGranters>& known,
                            LeaseWait& wait) const {
   const Instant now = runtime_.Now();
   const Node* node = parts_.roster.Find(process.node);
   const bool listed = node != nullptr && node->info().process == process && !node->record.build.release.empty();
-  const bool names_lessors = listed && !node->record.lessors.empty();
+  const bool names_lease_granters = listed && !node->record.lease_granters.empty();
   const auto renewal = renewals_.find(process);
   Instant renewed = renewal != renewals_.end() ? renewal->second.at : began_;
   std::string obstacle;
-  if (listed && !names_lessors && node->info().role == Role::kWrite)
+  if (listed && !names_lease_granters && node->info().role == Role::kWrite)
     obstacle = fmt::format("{} has been silent since before `tercet upgrade`, so no lease binds it", name);
-  for (const Lessors& lessors : names_lessors ? std::vector<Lessors>{node->record.lessors} : known) {
-    const std::optional<Instant> voted = LastMajority(process, lessors);
+  for (const LeaseGranters& lease_granters :
+       names_lease_granters ? std::vector<LeaseGranters>{node->record.lease_granters} : known) {
+    const std::optional<Instant> voted = LastMajority(process, lease_granters);
     renewed = std::max(renewed, voted.value_or(now));
     const auto votes = [&](const auto& entry) { return entry.second.voted_at.contains(process); };
     if (!voted) {
@@ -315,12 +319,13 @@ void LeaseWatch::AddSilent(const Process& process, const std::string& name, cons
 }
 
 // A controller that lacks the marks may be voting right now.
-std::optional<Instant> LeaseWatch::LastMajority(const Process& process, const Lessors& lessors) const {
+std::optional<Instant> LeaseWatch::LastMajority(const Process& process, const LeaseGranters& lease_granters) const {
   std::vector<Instant> times;
-  for (const Address& address : lessors) {
+  for (const Address& address : lease_granters) {
     const auto found = colleagues_.find(ToString(address));
     const Colleague* colleague = found != colleagues_.end() ? &found->second : nullptr;
-    if (colleague == nullptr || !colleague->last || colleague->last->marks_stamp != parts_.lessor.marks_stamp()) {
+    if (colleague == nullptr || !colleague->last ||
+        colleague->last->marks_stamp != parts_.lease_granter.marks_stamp()) {
       times.push_back(Instant::max());
     } else if (const auto vote = colleague->voted_at.find(process); vote != colleague->voted_at.end()) {
       times.push_back(vote->second);

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "control/lease/lessor.h"
+#include "control/lease/lease_granter.h"
 #include "control/lease/survivors.h"
 #include "control/nodes/roster.h"
 #include "control/shards/shards.h"
@@ -24,15 +24,15 @@ struct LeaseWait {
   bool over() const { return left == 0s && obstacle.empty(); }
 };
 
-// A leader's side of the owners' leases. It renews them, keeps every controller's keepsake current, and works out from
-// the controllers' votes and its own renewals who may still hold one. models/lease.pml checks the rules.
+// A leader's side of the owners' leases. It renews them, keeps every controller's controller state current, and works
+// out from the controllers' votes and its own renewals who may still hold one. models/lease.pml checks the rules.
 class LeaseWatch {
  public:
   struct Parts {
-    Lessor& lessor;
+    LeaseGranter& lease_granter;
     const Election& election;
     const Roster& roster;
-    const Fleet& fleet;
+    const ClusterModel& model;
     Shards& shards;
     const ClusterRecord& cluster;
   };
@@ -45,7 +45,8 @@ class LeaseWatch {
   // With each report of a process that is admitted. Returns the process that this one shows to have ended.
   std::optional<Process> NoteProcess(const CheckIn& check_in);
 
-  // Whether the cluster has leases. One that is rebuilt from blank nodes has lost its version, but not the keepsake.
+  // Whether the cluster has leases. One that is rebuilt from blank nodes has lost its version, but not the controller
+  // state.
   bool InForce(Version version) const;
   // Whether this leader came with no list of nodes, and another controller may yet give it one.
   bool AwaitsList(Version version) const;
@@ -54,14 +55,15 @@ class LeaseWatch {
   std::vector<std::string> UnheardControllers() const;
 
   // Whether anything but etcd, which may be empty or old, speaks for the cluster's past. Until then this leader renews
-  // no lease and gives no controller a keepsake, so that no later one takes its guess for a memory.
+  // no lease and gives no controller a controller state, so that no later one takes its guess for a memory.
   bool remembers() const { return remembers_; }
   void NoteRemembered();
-  // Makes the keepsake of a cluster that is being created. Returns whether it is on this controller's disk.
+  // Makes the controller state of a cluster that is being created. Returns whether it is on this controller's disk.
   bool KeepNew(uint64_t cluster_id);
   // Whether this controller would remember the cluster after a power cut.
   bool Stored() const {
-    return parts_.lessor.stored() && parts_.lessor.keepsake().cluster_id == parts_.cluster.cluster_id;
+    return parts_.lease_granter.stored() &&
+           parts_.lease_granter.controller_state().cluster_id == parts_.cluster.cluster_id;
   }
 
   // Those in the controllers' folders, as far as this leader has heard.
@@ -83,7 +85,7 @@ class LeaseWatch {
   void SeekSurvivors(Callback<std::vector<Survivor>> done);
 
  private:
-  using Lessors = std::vector<Address>;
+  using LeaseGranters = std::vector<Address>;
   struct Renewal {
     Instant at;
     uint64_t marks_seen = 0;
@@ -106,26 +108,26 @@ class LeaseWatch {
   std::optional<Process> TakeSeat(const NodeInfo& info, const std::optional<Site>& site);
   void WeighLease(const CheckIn& check_in);
   void Recall(std::vector<NodeInfo> nodes);
-  // The listed nodes by their ids, each with the last address that etcd or a keepsake had.
+  // The listed nodes by their ids, each with the last address that etcd or a controller state had.
   std::vector<NodeInfo> NodeList() const;
-  void TakeMarks(const SalvageMarks& marks);
+  void TakeMarks(const EpochFloors& marks);
   void KeepNodeList();
   void ConferWith(Colleague& colleague);
   void OnConferred(Colleague& colleague, Result<Confer::Reply> reply);
   // Each distinct list once.
-  std::vector<Lessors> KnownLessors() const;
+  std::vector<LeaseGranters> KnownLeaseGranters() const;
   std::map<Process, std::string> Candidates(const std::vector<ShardId>& ids) const;
-  void AddSilent(const Process& process, const std::string& name, const std::vector<Lessors>& known,
+  void AddSilent(const Process& process, const std::string& name, const std::vector<LeaseGranters>& known,
                  LeaseWait& wait) const;
   // When a majority of them may last have voted for the process. Empty if too few have answered to tell.
-  std::optional<Instant> LastMajority(const Process& process, const Lessors& lessors) const;
+  std::optional<Instant> LastMajority(const Process& process, const LeaseGranters& lease_granters) const;
 
   Runtime& runtime_;
   Peers& peers_;
   const Parts parts_;
   Callback<const NodeInfo&> recalled_;
   const Instant began_;      // An earlier leader may have renewed any lease until then.
-  bool began_blank_ = true;  // This controller had no keepsake of the cluster.
+  bool began_blank_ = true;  // This controller had no controller state of the cluster.
   bool remembers_ = false;
   std::set<NodeId> ran_on_;
   std::map<Process, Renewal> renewals_;

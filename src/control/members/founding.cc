@@ -18,12 +18,12 @@ constexpr Duration kListedGivenUp = 15s;
 
 }  // namespace
 
-Founding DecideFounding(const Hearing& hearing, const Roster& roster, const Fleet& fleet) {
+Founding DecideFounding(const Hearing& hearing, const Roster& roster, const ClusterModel& model) {
   const Duration quiet = hearing.quiet;
   std::map<std::pair<uint64_t, uint32_t>, size_t> votes;
   size_t arrived = 0;
   for (const auto& [id, node] : roster.nodes()) {
-    if (fleet.Of(id).presence == Presence::kUp) ++arrived;
+    if (model.Of(id).presence == Presence::kUp) ++arrived;
     if (node.cluster_id != 0 && IsShardCount(node.shard_count)) ++votes[{node.cluster_id, node.shard_count}];
   }
   for (const auto& [id, entry] : hearing.at_the_door) {
@@ -39,7 +39,7 @@ Founding DecideFounding(const Hearing& hearing, const Roster& roster, const Flee
   }
   if (!hearing.at_the_door.empty())
     return {.why = "nodes with data of release 0.1.0 run release 0.2.0, which can't rebuild etcd: upgrade them"};
-  if (std::string why = WhyUnplaceable(fleet); !why.empty()) return {.why = std::move(why)};
+  if (std::string why = WhyUnplaceable(model); !why.empty()) return {.why = std::move(why)};
   if (!hearing.order) {
     return {.why = "no cluster is known: start the nodes that have its data, or run `tercet create` for a new one"};
   }

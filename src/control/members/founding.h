@@ -6,7 +6,7 @@
 
 #include "cluster/messages.h"
 #include "control/nodes/roster.h"
-#include "control/placement/fleet.h"
+#include "control/placement/cluster_model.h"
 
 namespace tercet::control {
 
@@ -36,6 +36,6 @@ struct Hearing {
 };
 
 // Never creates a cluster unasked, since those who remember one may only be late, nor while anybody does remember one.
-Founding DecideFounding(const Hearing& hearing, const Roster& roster, const Fleet& fleet);
+Founding DecideFounding(const Hearing& hearing, const Roster& roster, const ClusterModel& model);
 
 }  // namespace tercet::control

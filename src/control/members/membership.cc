@@ -15,13 +15,13 @@ Membership::Membership(Runtime& runtime, Peers& peers, Duration suspect_after, c
                        const Records& records)
     : runtime_(runtime),
       peers_(peers),
-      fleet_(parts.fleet),
+      model_(parts.model),
       publisher_(parts.publisher),
       shards_(parts.shards),
       roster_(runtime, peers, parts.metadata_store, records),
       detector_(runtime, peers, suspect_after, [this](NodeId id) { OnChanged(id); }),
       machines_(runtime, roster_, detector_),
-      assessor_(runtime, roster_, detector_, parts.fleet),
+      assessor_(runtime, roster_, detector_, parts.model),
       addresses_(runtime, peers, roster_),
       refresh_(runtime, [this] { RefreshChanged(); }) {
   shards_.Consult(detector_);
@@ -59,7 +59,7 @@ void Membership::OnReport(Node& node, const CheckIn& check_in) {
   // By then it has tried each neighbour of the last leader's map, and suspects those that it could not dial.
   const bool first_since_last_leader = !node.reported() && check_in.map_version.term != 0;
   if (!node.reported() && node.info().role != Role::kWrite && check_in.report.deep.deep_bytes == 0)
-    fleet_.NoteEmptyDisk(node.id());
+    model_.NoteEmptyDisk(node.id());
   node.Take(check_in, runtime_.Now());
   addresses_.OnReport(node);
   detector_.NoteStalls(node.id(), check_in.report.load.vitals.stalls);
@@ -128,7 +128,7 @@ void Membership::CountAbsences() {
   absences_counted_at_ += kStep;
   for (const auto& [id, node] : roster_.nodes()) {
     if (node.info().role != Role::kBackup) continue;
-    if (!fleet_.Of(id).alive()) {
+    if (!model_.Of(id).alive()) {
       roster_.SetAbsence(id, std::min(node.absence() + kStep, kLongestAbsence));
     } else if (node.reported() && node.report.deep.missing_bytes == 0 &&
                runtime_.Now() > detector_.Of(id).since + kStep) {
@@ -164,7 +164,7 @@ void Membership::OnDelisted(NodeId id) {
   detector_.Forget(id);
   machines_.Forget(id);
   assessor_.Forget(id);
-  fleet_.Forget(id);
+  model_.Forget(id);
   publisher_.RemoveNode(id);
   shards_.OnNodeChanged(id);
 }
@@ -182,11 +182,11 @@ void Membership::RefreshChanged() {
 void Membership::Refresh(const Node& node) {
   Condition condition = assessor_.Assess(node);
   // While the others could not do without it, it works like any other node.
-  condition.draining = condition.draining && CheckRemoval(fleet_, node.info()).has_value();
-  const bool was_alive = fleet_.Of(node.id()).alive();
-  const bool changed = fleet_.SetCondition(condition);
+  condition.draining = condition.draining && CheckRemoval(model_, node.info()).has_value();
+  const bool was_alive = model_.Of(node.id()).alive();
+  const bool changed = model_.SetCondition(condition);
   if (!changed && !assessor_.slow_node_detector().Of(node.id()).news) return;
-  if (publisher_.started() && was_alive != fleet_.Of(node.id()).alive()) {
+  if (publisher_.started() && was_alive != model_.Of(node.id()).alive()) {
     runtime_.Log(was_alive ? Severity::kWarning : Severity::kInfo,
                  fmt::format("{} is {}", node.info().name, was_alive ? "down" : "up"));
   }
@@ -199,8 +199,8 @@ NodeInfo Membership::InfoOf(const Node& node) const {
   info.up = detector_.Of(node.id()).health != Detector::Health::kDown && !node.record.placeholder;
   // This etcd may be a copy, and the address that of another cluster's node with the same name, id and secret.
   if (!detector_.Of(node.id()).located) info.address = {};
-  info.ailment = assessor_.slow_node_detector().Of(node.id()).current();
-  info.keeps_last_copies = !fleet_.Of(node.id()).draining;
+  info.health_fault = assessor_.slow_node_detector().Of(node.id()).current();
+  info.keeps_last_copies = !model_.Of(node.id()).draining;
   return info;
 }
 

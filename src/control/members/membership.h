@@ -16,7 +16,7 @@ class Membership {
  public:
   struct Parts {
     MetadataStore& metadata_store;
-    Fleet& fleet;
+    ClusterModel& model;
     Publisher& publisher;
     Shards& shards;
   };
@@ -70,7 +70,7 @@ class Membership {
 
   Runtime& runtime_;
   Peers& peers_;
-  Fleet& fleet_;
+  ClusterModel& model_;
   Publisher& publisher_;
   Shards& shards_;
   Roster roster_;

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "control/nodes/canvass.h"
+#include "control/nodes/reachability_poll.h"
 
 namespace tercet::control {
 namespace {

@@ -233,8 +233,8 @@ void Roster::Describe(NodeId id, const CheckIn& check_in) {
     if (orders_.unerased.Stands(id, run) == true)
       Enter(orders_.unerased, {id, run, NextNumber(), false, record.info.name});
   }
-  if (check_in.leased && !check_in.controllers.empty() && record.lessors != check_in.controllers) {
-    record.lessors = check_in.controllers;
+  if (check_in.leased && !check_in.controllers.empty() && record.lease_granters != check_in.controllers) {
+    record.lease_granters = check_in.controllers;
     Store(record);
   }
   if (record.site == check_in.site && record.kernel == check_in.kernel && record.build == check_in.build &&

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "control/placement/fleet.h"
+#include "control/placement/cluster_model.h"
 
 namespace tercet::control {
 

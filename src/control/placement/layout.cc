@@ -15,8 +15,8 @@ namespace {
 // same turn of two rings tends to name the same machine, and different turns different zones.
 class Ring {
  public:
-  Ring(const Fleet& fleet, Role role) : shard_count_(fleet.shard_count()) {
-    std::ranges::copy_if(fleet.Alive(role), std::back_inserter(nodes_), &Worker::available);
+  Ring(const ClusterModel& model, Role role) : shard_count_(model.shard_count()) {
+    std::ranges::copy_if(model.Alive(role), std::back_inserter(nodes_), &Worker::available);
     std::ranges::sort(nodes_, {}, [](const Worker* node) {
       return std::tuple(node->process.zone, node->process.machine, node->id());
     });
@@ -100,21 +100,21 @@ void SeatStandbys(const Ring& writers, size_t count, std::vector<Placement>& dra
 }
 
 // Of every shard, or of none if there is no write node.
-std::vector<Placement> Drafts(const Fleet& fleet) {
-  const Ring writers(fleet, Role::kWrite);
-  const Ring mergers(fleet, Role::kMerge);
-  const Ring backups(fleet, Role::kBackup);
-  const size_t turns = std::max<size_t>(fleet.backup_copies() + 1, 3);
-  std::vector<Placement> drafts(fleet.shard_count());
+std::vector<Placement> Drafts(const ClusterModel& model) {
+  const Ring writers(model, Role::kWrite);
+  const Ring mergers(model, Role::kMerge);
+  const Ring backups(model, Role::kBackup);
+  const size_t turns = std::max<size_t>(model.backup_copies() + 1, 3);
+  std::vector<Placement> drafts(model.shard_count());
   for (ShardId shard = 0; shard < drafts.size(); ++shard) {
     Placement& draft = drafts[shard];
     writers.Seat(draft.members, shard);
     if (draft.members.empty()) return {};
     mergers.Seat(draft.mergers, shard);
-    for (size_t copy = 1; copy <= fleet.backup_copies(); ++copy)
+    for (size_t copy = 1; copy <= model.backup_copies(); ++copy)
       backups.Seat(draft.backups, shard, turns - copy, turns);
   }
-  if (!drafts.empty()) SeatStandbys(writers, fleet.standbys(), drafts);
+  if (!drafts.empty()) SeatStandbys(writers, model.standbys(), drafts);
   return drafts;
 }
 
@@ -131,14 +131,14 @@ bool TradeLastBackups(Placement& one, Placement& other) {
 
 // On the rings a backup has all its shards in common with two others. So each range is cut into batches, and all but
 // the first trade their last backup with a range on one of the next machines. Trades keep the shares even.
-void Scatter(const Fleet& fleet, std::vector<Placement>& drafts) {
+void Scatter(const ClusterModel& model, std::vector<Placement>& drafts) {
   if (drafts.empty() || drafts.front().backups.size() < 2) return;
   std::set<MachineId> machines;
-  for (const Worker* node : fleet.Alive(Role::kBackup)) machines.insert(node->process.machine);
+  for (const Worker* node : model.Alive(Role::kBackup)) machines.insert(node->process.machine);
   const auto first_of = [&](size_t machine) {
     return (machine * drafts.size() + machines.size() - 1) / machines.size();
   };
-  const size_t range = fleet.Quota(Role::kBackup, Duty::kMember);
+  const size_t range = model.Quota(Role::kBackup, Duty::kMember);
   std::vector<bool> traded(drafts.size());
   for (size_t shard = 0; shard < drafts.size(); ++shard) {
     const size_t machine = shard * machines.size() / drafts.size();
@@ -153,25 +153,25 @@ void Scatter(const Fleet& fleet, std::vector<Placement>& drafts) {
 
 }  // namespace
 
-void LayOut(Fleet& fleet) {
-  std::vector<Placement> drafts = Drafts(fleet);
-  Scatter(fleet, drafts);
+void LayOut(ClusterModel& model) {
+  std::vector<Placement> drafts = Drafts(model);
+  Scatter(model, drafts);
   for (ShardId shard = 0; shard < drafts.size(); ++shard) {
-    if (fleet.placement(shard)) continue;
+    if (model.placement(shard)) continue;
     const Placement& draft = drafts[shard];
     // Staff mends what the rings got wrong where zones and machines differ.
-    if (const auto placement = Staff(fleet, shard, draft, fleet.Of(draft.owner().node))) {
-      fleet.Assign(shard, *placement);
+    if (const auto placement = Staff(model, shard, draft, model.Of(draft.owner().node))) {
+      model.Assign(shard, *placement);
     }
   }
 }
 
-bool RefineLayout(Fleet& fleet, const std::function<bool(ShardId)>& is_draft) {
+bool RefineLayout(ClusterModel& model, const std::function<bool(ShardId)>& is_draft) {
   std::vector<Readiness> readiness;
-  readiness.reserve(fleet.shard_count());
-  for (ShardId shard = 0; shard < fleet.shard_count(); ++shard)
-    readiness.push_back(fleet.placement(shard) && is_draft(shard) ? Readiness::kSettled : Readiness::kChanging);
-  return !Balance(fleet, std::move(readiness), {}, Brake()).empty();
+  readiness.reserve(model.shard_count());
+  for (ShardId shard = 0; shard < model.shard_count(); ++shard)
+    readiness.push_back(model.placement(shard) && is_draft(shard) ? Readiness::kSettled : Readiness::kChanging);
+  return !Balance(model, std::move(readiness), {}, Brake()).empty();
 }
 
 }  // namespace tercet::control

@@ -33,14 +33,14 @@ Leveller::Leveller(Round& round, Role role, Duty duty, const std::vector<double>
     : round_(round), duty_(duty), weights_(weights) {
   double loads = 0;
   double shares = 0;
-  for (const Worker* worker : round.fleet().Alive(role)) {
+  for (const Worker* worker : round.model().Alive(role)) {
     // Repair takes every other duty from a node that can't sync. Files go from here, a few at a time.
     const bool stays = worker->presence == Presence::kUp && !worker->draining && !worker->leaving;
     if (HoldsFiles(duty) ? !stays : !worker->available()) continue;
     Node& node = nodes_[worker->id()];
     node.worker = worker;
     for (const ShardId shard : worker->shards(duty)) node.load += Weight(shard);
-    node.share = round.fleet().Capacity(*worker, duty);
+    node.share = round.model().Capacity(*worker, duty);
     node.takes = Takes(*worker);
     loads += node.load;
     if (worker->sound() || node.load > 0) shares += node.share;
@@ -53,7 +53,7 @@ Leveller::Leveller(Round& round, Role role, Duty duty, const std::vector<double>
 }
 
 bool Leveller::Takes(const Worker& worker) const {
-  return worker.sound() && round_.fleet().Capacity(worker, duty_) > 0 && round_.HasIntake(worker, duty_);
+  return worker.sound() && round_.model().Capacity(worker, duty_) > 0 && round_.HasIntake(worker, duty_);
 }
 
 bool Leveller::Fills(const Node& node) const {
@@ -121,7 +121,7 @@ bool Leveller::Relieve(Node& from) {
 std::vector<Leveller::Node*> Leveller::Near(ShardId shard) {
   std::vector<Node*> near;
   for (const NodeId partner : PartnersOf(round_.PlacementOf(shard), duty_)) {
-    for (const auto& [peer, shards] : round_.fleet().Of(partner).ties(duty_)) {
+    for (const auto& [peer, shards] : round_.model().Of(partner).ties(duty_)) {
       const auto found = nodes_.find(peer);
       if (found != nodes_.end() && found->second.takes && !Contains(near, &found->second))
         near.push_back(&found->second);
@@ -133,7 +133,7 @@ std::vector<Leveller::Node*> Leveller::Near(ShardId shard) {
 Leveller::Harm Leveller::HarmOf(const Option& option) const {
   const auto& [shard, from, to] = option;
   if (from->load - Weight(shard) < from->band.low || to->load + Weight(shard) > to->band.high) return Harm::kLeavesBand;
-  const bool has_files = HoldsFiles(duty_) && round_.fleet().OnceHeld(shard, to->worker->id());
+  const bool has_files = HoldsFiles(duty_) && round_.model().OnceHeld(shard, to->worker->id());
   return has_files ? Harm::kBringsBackFiles : Harm::kKeepsBands;
 }
 
@@ -154,7 +154,7 @@ double Leveller::Cost(const Option& option) const {
   if (duty_ == Duty::kOwner && InZoneOf(placement.backups, taker)) cost += kBesideBackup;
   if (duty_ == Duty::kOwner && InZoneOf(placement.backups, from->worker->process)) cost -= kBesideBackup;
   if (duty_ == Duty::kMerger && InZoneOf(placement.backups, taker)) cost += kAnotherMove;
-  if (duty_ == Duty::kBackup && round_.fleet().Overlaps(*to->worker, placement.backups, from->worker->id()))
+  if (duty_ == Duty::kBackup && round_.model().Overlaps(*to->worker, placement.backups, from->worker->id()))
     cost += kOverlap;
   if (!weights_.empty()) {
     const double gain = Weight(shard) * to->share * (from->pressure() - to->pressure(Weight(shard)));

@@ -19,12 +19,12 @@ constexpr Duration kLead = 100ms;
 
 }  // namespace
 
-Priority HasteOf(const Fleet& fleet, const Placement& active) {
-  const Worker& owner = fleet.Of(active.owner().node);
-  if (!CanCommit(fleet, active) || !owner.unreachable.empty()) return Priority::kNow;
+Priority HasteOf(const ClusterModel& model, const Placement& active) {
+  const Worker& owner = model.Of(active.owner().node);
+  if (!CanCommit(model, active) || !owner.unreachable.empty()) return Priority::kNow;
   const auto lasts = [&](const Process& member) {
-    const Worker& node = fleet.Of(member.node);
-    return fleet.Runs(member) && node.syncs() && !node.leaving && node.quick();
+    const Worker& node = model.Of(member.node);
+    return model.Runs(member) && node.syncs() && !node.leaving && node.quick();
   };
   return std::ranges::count_if(active.members, lasts) < kFullLog ? Priority::kSoon : Priority::kAtLeisure;
 }
@@ -47,7 +47,7 @@ Instant Pace::TakeTurn(const Placement& from, const Placement& to, uint64_t log_
   const auto follows = [&](const Process& process) { return from.HasFollower(process); };
   const bool moves_log = to.owner() != from.owner() || !std::ranges::all_of(to.members, follows) ||
                          !std::ranges::all_of(to.backups, follows);
-  const auto share = static_cast<double>(fleet_.Quota(Role::kWrite, Duty::kOwner));
+  const auto share = static_cast<double>(model_.Quota(Role::kWrite, Duty::kOwner));
   const double seconds = std::min({static_cast<double>(log_bytes) / kLogBytesPerSecond,
                                    Seconds(kLongestSweep[lane]) / share, Seconds(kLongestTurn)});
   const auto turn =

@@ -4,7 +4,7 @@
 #include <map>
 
 #include "base/units.h"
-#include "control/placement/fleet.h"
+#include "control/placement/cluster_model.h"
 
 namespace tercet::control {
 
@@ -16,14 +16,14 @@ enum class Priority : uint8_t {
 };
 
 // Requires: the owner of `active` serves.
-Priority HasteOf(const Fleet& fleet, const Placement& active);
+Priority HasteOf(const ClusterModel& model, const Placement& active);
 
 // Spreads changes of placement over time. Each makes the old and the new owner send or replay a shard's log, and many
 // at once would slow all their shards. So a change takes a turn on both, whose length grows with that log. A change of
 // Priority::kNow takes no turn, and is not to be passed.
 class Pace {
  public:
-  explicit Pace(const Fleet& fleet) : fleet_(fleet) {}
+  explicit Pace(const ClusterModel& model) : model_(model) {}
 
   bool Busy(NodeId node, Priority priority, Instant now) const;
   bool Allows(const Placement& from, const Placement& to, Priority priority, Instant now) const;
@@ -32,7 +32,7 @@ class Pace {
   size_t turns_remembered() const { return busy_until_[0].size() + busy_until_[1].size(); }
 
  private:
-  const Fleet& fleet_;
+  const ClusterModel& model_;
   std::array<std::map<NodeId, Instant>, 2> busy_until_;  // For each priority that can wait.
 };
 

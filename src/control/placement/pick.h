@@ -23,17 +23,17 @@ struct Vacancy {
 // may still have the files, one that is below its share, keeps copies spread and has the fewest new peers to gain, and
 // then the least loaded for its capacity.
 template <class Judge>
-const Worker* Pick(const Fleet& fleet, const Vacancy& vacancy, Judge judge) {
-  const std::vector<const Worker*>& nodes = fleet.Alive(vacancy.role);
-  const Worker& owner = fleet.Of(vacancy.owner);
+const Worker* Pick(const ClusterModel& model, const Vacancy& vacancy, Judge judge) {
+  const std::vector<const Worker*>& nodes = model.Alive(vacancy.role);
+  const Worker& owner = model.Of(vacancy.owner);
   double capacities = 0;
-  for (const Worker* node : nodes) capacities += fleet.Capacity(*node, vacancy.duty);
-  const auto places = static_cast<double>(fleet.Quota(vacancy.role, vacancy.duty) * nodes.size());
-  const auto& placement = fleet.placement(vacancy.shard);
+  for (const Worker* node : nodes) capacities += model.Capacity(*node, vacancy.duty);
+  const auto places = static_cast<double>(model.Quota(vacancy.role, vacancy.duty) * nodes.size());
+  const auto& placement = model.placement(vacancy.shard);
   Partners partners = placement ? PartnersOf(*placement, vacancy.duty) : Partners();
   if (vacancy.duty != Duty::kOwner && placement) partners.front() = vacancy.owner;
   const bool standby = vacancy.role == Role::kWrite && vacancy.duty == Duty::kMember;
-  const size_t standby_share = standby ? fleet.QuotaOfStandbys(owner).share : 0;
+  const size_t standby_share = standby ? model.QuotaOfStandbys(owner).share : 0;
   // Ties go to the next node after the owner, so that owners form a ring and not a crowd.
   const size_t start = std::ranges::upper_bound(nodes, vacancy.owner, {}, &Worker::id) - nodes.begin();
 
@@ -44,12 +44,12 @@ const Worker* Pick(const Fleet& fleet, const Vacancy& vacancy, Judge judge) {
     const Penalty penalty = node.presence == Presence::kUp ? Penalty(judge(node)) : std::nullopt;
     if (!penalty) continue;
     const auto load = static_cast<double>(node.shards(vacancy.duty).size());
-    const double capacity = fleet.Capacity(node, vacancy.duty);
-    const bool unfit = capacity == 0 || (HoldsFiles(vacancy.duty) && !fleet.HasSpace(node));
+    const double capacity = model.Capacity(node, vacancy.duty);
+    const bool unfit = capacity == 0 || (HoldsFiles(vacancy.duty) && !model.HasSpace(node));
     const size_t trouble = node.unreachable.size() + (node.shaky ? 1 : 0) + (unfit ? 2 : 0);
-    const bool has_files = HoldsFiles(vacancy.duty) && fleet.OnceHeld(vacancy.shard, node.id());
+    const bool has_files = HoldsFiles(vacancy.duty) && model.OnceHeld(vacancy.shard, node.id());
     const size_t overuse = standby ? std::max<size_t>(owner.BackedBy(node.id()) + 1, standby_share) : 0;
-    const bool overlaps = vacancy.duty == Duty::kBackup && placement && fleet.Overlaps(node, placement->backups);
+    const bool overlaps = vacancy.duty == Duty::kBackup && placement && model.Overlaps(node, placement->backups);
     const bool full =
         unfit || load >= BandAround(places * capacity / capacities, vacancy.role, vacancy.duty, nodes.size()).high;
     const std::tuple rank(*penalty, trouble, !has_files, overuse, full, !full && overlaps,

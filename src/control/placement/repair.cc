@@ -22,16 +22,16 @@ int Newcomers(const std::vector<Process>& old, const std::vector<Process>& next)
 
 class Repairer {
  public:
-  Repairer(const Fleet& fleet, ShardId shard, const RepairNeeds& needs)
-      : fleet_(fleet),
+  Repairer(const ClusterModel& model, ShardId shard, const RepairNeeds& needs)
+      : model_(model),
         shard_(shard),
         needs_(needs),
-        old_((needs.start ? needs.start : fleet.placement(shard)).value_or(Placement{})) {}
+        old_((needs.start ? needs.start : model.placement(shard)).value_or(Placement{})) {}
 
   std::optional<Placement> Run() {
     const auto fit = [](const Worker& node) { return node.available() && node.quick(); };
     if (!old_.members.empty()) {
-      const Worker& owner = fleet_.Of(old_.owner().node);
+      const Worker& owner = model_.Of(old_.owner().node);
       if (owner.role == Role::kWrite && owner.staying() && owner.quick()) Consider(&owner);
       if (best_ && (owner.unreachable.empty() || CanStay(owner, *best_))) return std::move(best_);
       Consider(Standby(fit));
@@ -71,7 +71,7 @@ class Repairer {
   template <class Test>
   const Worker* Standby(Test test) const {
     for (const Process& member : old_.members) {
-      const Worker& node = fleet_.Of(member.node);
+      const Worker& node = model_.Of(member.node);
       if (member != old_.owner() && node.role == Role::kWrite && test(node)) return &node;
     }
     return nullptr;
@@ -80,14 +80,14 @@ class Repairer {
   template <class Test>
   const Worker* FindOwner(Test test) const {
     const std::vector<Process> holders = old_.Holders();
-    return Pick(fleet_, {shard_, Role::kWrite, Duty::kOwner}, [&](const Worker& node) {
+    return Pick(model_, {shard_, Role::kWrite, Duty::kOwner}, [&](const Worker& node) {
       return Allow(std::invoke(test, node), BrokenLinks(node, holders) + BrokenLinks(node, needs_.to_seal));
     });
   }
 
   void Consider(const Worker* owner) {
     if (owner == nullptr) return;
-    std::optional<Placement> next = Staff(fleet_, shard_, old_, *owner);
+    std::optional<Placement> next = Staff(model_, shard_, old_, *owner);
     if (!next) return;
     // Only an owner that hears of a proposal can carry it out.
     if (owner->presence != Presence::kUp && (needs_.new_epoch || *next != old_)) return;
@@ -111,7 +111,7 @@ class Repairer {
             Newcomers(old_.members, next.members)};
   }
 
-  const Fleet& fleet_;
+  const ClusterModel& model_;
   ShardId shard_;
   const RepairNeeds& needs_;
   Placement old_;
@@ -121,24 +121,24 @@ class Repairer {
 
 }  // namespace
 
-std::optional<Placement> Repair(const Fleet& fleet, ShardId shard, const RepairNeeds& needs) {
-  return Repairer(fleet, shard, needs).Run();
+std::optional<Placement> Repair(const ClusterModel& model, ShardId shard, const RepairNeeds& needs) {
+  return Repairer(model, shard, needs).Run();
 }
 
-std::optional<Placement> WithHeardParties(const Fleet& fleet, ShardId shard, Placement wanted) {
-  const auto unheard = [&](const Process& process) { return fleet.Of(process.node).unheard; };
-  const Worker& owner = fleet.Of(wanted.owner().node);
+std::optional<Placement> WithHeardParties(const ClusterModel& model, ShardId shard, Placement wanted) {
+  const auto unheard = [&](const Process& process) { return model.Of(process.node).unheard; };
+  const Worker& owner = model.Of(wanted.owner().node);
   const bool thinned = std::erase_if(wanted.members, unheard) > 0;
-  std::optional<Placement> next = thinned ? Staff(fleet, shard, wanted, owner) : std::move(wanted);
+  std::optional<Placement> next = thinned ? Staff(model, shard, wanted, owner) : std::move(wanted);
   if (!next || std::ranges::any_of(next->members, unheard)) return std::nullopt;
   return next;
 }
 
-std::string WhyUnplaceable(const Fleet& fleet) {
-  const auto& writers = fleet.Alive(Role::kWrite);
+std::string WhyUnplaceable(const ClusterModel& model) {
+  const auto& writers = model.Alive(Role::kWrite);
   if (writers.empty()) return "no write node is up: start one";
-  const std::vector<Process> members = fleet.AliveBut(Role::kMerge);
-  if (!SpanTwoZones(members) && fleet.NeedsZoneBesides(members.front(), Duty::kMember)) {
+  const std::vector<Process> members = model.AliveBut(Role::kMerge);
+  if (!SpanTwoZones(members) && model.NeedsZoneBesides(members.front(), Duty::kMember)) {
     return "a write must reach two zones, and every write node and backup that is up is in one: start one in another "
            "zone, or run `tercet config set least_zones=1` to go on inside this one";
   }

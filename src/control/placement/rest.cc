@@ -11,8 +11,8 @@ namespace tercet::control {
 namespace {
 
 // For any one of the others. They may differ in that while a machine's nodes are being given a new zone.
-bool IsOnlySecondZone(const Fleet& fleet, const Process& process, const std::vector<Process>& others) {
-  return fleet.least_zones() > 1 && std::ranges::any_of(others, [&](const Process& one) {
+bool IsOnlySecondZone(const ClusterModel& model, const Process& process, const std::vector<Process>& others) {
+  return model.least_zones() > 1 && std::ranges::any_of(others, [&](const Process& one) {
            const auto beside = [&one](const Process& other) { return SameZone(one, other); };
            return !beside(process) && std::ranges::all_of(others, beside);
          });
@@ -20,35 +20,35 @@ bool IsOnlySecondZone(const Fleet& fleet, const Process& process, const std::vec
 
 // How many copies of shards the holders have room for, if each machine or zone counts for one copy of each at most.
 template <class Domain>
-size_t RoomApart(const Fleet& fleet, const std::vector<Process>& holders, Domain domain) {
+size_t RoomApart(const ClusterModel& model, const std::vector<Process>& holders, Domain domain) {
   std::map<uint64_t, size_t> room;
-  for (const Process& holder : holders) room[domain(holder)] += fleet.RoomInShards(fleet.Of(holder.node));
+  for (const Process& holder : holders) room[domain(holder)] += model.RoomInShards(model.Of(holder.node));
   size_t places = 0;
-  for (const auto& [key, shards] : room) places += std::min(shards, fleet.shard_count());
+  for (const auto& [key, shards] : room) places += std::min(shards, model.shard_count());
   return places;
 }
 
 uint64_t MachineKey(const Process& process) { return static_cast<uint64_t>(process.machine); }
 
 // For every shard on two machines, and in place of a merge node for every shard on the other merge nodes.
-bool HasRoom(const Fleet& fleet, Rest& rest, Role role) {
-  return RoomApart(fleet, rest.holders, MachineKey) >= 2 * fleet.shard_count() &&
-         (role != Role::kMerge || RoomApart(fleet, rest.of_role[role], MachineKey) >= fleet.shard_count());
+bool HasRoom(const ClusterModel& model, Rest& rest, Role role) {
+  return RoomApart(model, rest.holders, MachineKey) >= 2 * model.shard_count() &&
+         (role != Role::kMerge || RoomApart(model, rest.of_role[role], MachineKey) >= model.shard_count());
 }
 
 // Whether the holders can't keep every shard in two zones, and the zone of `process` is one that lacks the room.
-bool NeedsItsRoom(const Fleet& fleet, const Process& process, const std::vector<Process>& holders) {
-  if (fleet.least_zones() < 2 || RoomApart(fleet, holders, ZoneKey) >= 2 * fleet.shard_count()) return false;
+bool NeedsItsRoom(const ClusterModel& model, const Process& process, const std::vector<Process>& holders) {
+  if (model.least_zones() < 2 || RoomApart(model, holders, ZoneKey) >= 2 * model.shard_count()) return false;
   std::vector<Process> beside = holders;
   std::erase_if(beside, [&process](const Process& other) { return !SameZone(other, process); });
-  return RoomApart(fleet, beside, ZoneKey) < fleet.shard_count() && beside.size() < holders.size();
+  return RoomApart(model, beside, ZoneKey) < model.shard_count() && beside.size() < holders.size();
 }
 
 }  // namespace
 
-Rest::Rest(const Fleet& fleet, NodeId removed) {
+Rest::Rest(const ClusterModel& model, NodeId removed) {
   for (const Role role : {Role::kWrite, Role::kMerge, Role::kBackup}) {
-    for (const Worker* other : fleet.Alive(role)) {
+    for (const Worker* other : model.Alive(role)) {
       if (other->id() == removed || other->draining || !other->syncs()) continue;
       of_role[role].push_back(other->process);
       if (role != Role::kMerge) members.push_back(other->process);
@@ -57,8 +57,8 @@ Rest::Rest(const Fleet& fleet, NodeId removed) {
   }
 }
 
-Result<> CheckRemoval(const Fleet& fleet, const NodeInfo& node) {
-  Rest rest(fleet, node.process.node);
+Result<> CheckRemoval(const ClusterModel& model, const NodeInfo& node) {
+  Rest rest(model, node.process.node);
   const Role role = node.role;
   const auto refuse = [&](std::string_view why, std::string_view cure, std::string_view otherwise = "") {
     return Fail(Code::kInvalid, fmt::format("can't remove {}: {}. Start {} first{}. Nodes that `tercet status` shows "
@@ -75,7 +75,7 @@ Result<> CheckRemoval(const Fleet& fleet, const NodeInfo& node) {
   if (role != Role::kWrite && !SpanTwoMachines(rest.holders)) {
     return refuse("the deep files would be on one machine only", "a backup or a merge node on another machine");
   }
-  if (role != Role::kWrite && !HasRoom(fleet, rest, role)) {
+  if (role != Role::kWrite && !HasRoom(model, rest, role)) {
     return refuse("the other disks have no room for its files",
                   role == Role::kMerge ? "another merge node" : "another backup");
   }
@@ -83,13 +83,13 @@ Result<> CheckRemoval(const Fleet& fleet, const NodeInfo& node) {
     return refuse(fmt::format("{} would be in one zone only", what), cure,
                   ", or run `tercet config set least_zones=1`");
   };
-  if (role != Role::kMerge && IsOnlySecondZone(fleet, node.process, rest.members)) {
+  if (role != Role::kMerge && IsOnlySecondZone(model, node.process, rest.members)) {
     return confines("new writes", "a write node or a backup in another zone");
   }
-  if (role != Role::kWrite && IsOnlySecondZone(fleet, node.process, rest.holders)) {
+  if (role != Role::kWrite && IsOnlySecondZone(model, node.process, rest.holders)) {
     return confines("the deep files", "a backup or a merge node in another zone");
   }
-  if (role != Role::kWrite && NeedsItsRoom(fleet, node.process, rest.holders)) {
+  if (role != Role::kWrite && NeedsItsRoom(model, node.process, rest.holders)) {
     return confines("deep files that have no room in a second zone", "another backup in its zone");
   }
   return {};

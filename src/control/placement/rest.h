@@ -6,13 +6,13 @@
 #include <vector>
 
 #include "base/result.h"
-#include "control/placement/fleet.h"
+#include "control/placement/cluster_model.h"
 
 namespace tercet::control {
 
 // The nodes that are up, able to work and not draining, besides the one that is to be removed.
 struct Rest {
-  Rest(const Fleet& fleet, NodeId removed);
+  Rest(const ClusterModel& model, NodeId removed);
 
   std::map<Role, std::vector<Process>> of_role;
   std::vector<Process> members;  // Those that could keep a log.
@@ -20,6 +20,6 @@ struct Rest {
 };
 
 // Fails with kInvalid if the rest could not keep the promises.
-Result<> CheckRemoval(const Fleet& fleet, const NodeInfo& node);
+Result<> CheckRemoval(const ClusterModel& model, const NodeInfo& node);
 
 }  // namespace tercet::control

@@ -21,8 +21,8 @@ std::vector<Process>& Places(Placement& placement, Duty duty) {
 
 }  // namespace
 
-Round::Round(Fleet& fleet, std::vector<Readiness> readiness, const Brake& brake)
-    : fleet_(fleet), readiness_(std::move(readiness)), brake_(brake), most_moves_(kMovesPerRound) {}
+Round::Round(ClusterModel& model, std::vector<Readiness> readiness, const Brake& brake)
+    : model_(model), readiness_(std::move(readiness)), brake_(brake), most_moves_(kMovesPerRound) {}
 
 bool Round::full() const { return moved_.size() >= most_moves_ || weighed_ >= kWeighedPerRound; }
 
@@ -38,11 +38,11 @@ bool Round::Ready(ShardId shard, Duty duty) const {
 
 bool Round::Allows(const Move& move) const {
   // A holder that returns need not wait until its substitute has copied everything.
-  const bool returns = readiness_[move.shard] == Readiness::kCopyingFiles && fleet_.OnceHeld(move.shard, move.to->id());
+  const bool returns = readiness_[move.shard] == Readiness::kCopyingFiles && model_.OnceHeld(move.shard, move.to->id());
   // A shard would wait for ever for a node that can't catch up.
   const bool rescue = Rescues(move) && readiness_[move.shard] != Readiness::kChanging;
   if (!(Ready(move.shard, move.duty) || returns || rescue) || !move.to->sound() || move.to == move.from ||
-      fleet_.Capacity(*move.to, move.duty) == 0) {
+      model_.Capacity(*move.to, move.duty) == 0) {
     return false;
   }
   const Placement& placement = PlacementOf(move.shard);
@@ -61,7 +61,7 @@ bool Round::Allows(const Move& move) const {
       };
       // So no move makes the excess over the share less even, and moves that spread it end.
       const size_t backed = owner.BackedBy(move.to->id());
-      return (backed + 1 < owner.BackedBy(move.from->id()) || backed < fleet_.QuotaOfStandbys(owner).share) &&
+      return (backed + 1 < owner.BackedBy(move.from->id()) || backed < model_.QuotaOfStandbys(owner).share) &&
              std::ranges::none_of(placement.members, in_the_way);
     }
     case Duty::kMerger:
@@ -78,7 +78,7 @@ bool Round::Allows(const Move& move) const {
 bool Round::Holds(const Move& move) const { return Holds(OwnerOf(move.shard)) || Holds(*move.to); }
 
 bool Round::HasIntake(const Worker& node, Duty duty) const {
-  if (HoldsFiles(duty) && !fleet_.HasSpace(node)) return false;
+  if (HoldsFiles(duty) && !model_.HasSpace(node)) return false;
   const Readiness done = HoldsFiles(duty) ? Readiness::kSettled : Readiness::kCopyingLog;
   const auto arriving = std::ranges::count_if(node.shards(duty), [&](ShardId id) { return readiness_[id] < done; });
   return arriving < (duty == Duty::kBackup ? kBackupIntake : kOtherIntake);
@@ -95,7 +95,7 @@ Placement Round::Wanted(const Move& move) const {
   // A holder keeps its files until all that follow it are whole, so one full disk would keep another from being freed.
   if (HoldsFiles(move.duty) && move.from->disk_full) {
     Placement rest = wanted;
-    std::erase_if(rest.backups, [this](const Process& backup) { return fleet_.Of(backup.node).disk_full; });
+    std::erase_if(rest.backups, [this](const Process& backup) { return model_.Of(backup.node).disk_full; });
     if (CountZones(rest.Holders()) > 1) return rest;
   }
   return wanted;
@@ -103,13 +103,13 @@ Placement Round::Wanted(const Move& move) const {
 
 std::optional<Placement> Round::Plan(const Move& move) const {
   const Placement wanted = Wanted(move);
-  const Worker& owner = fleet_.Of(wanted.owner().node);
-  std::optional<Placement> next = Staff(fleet_, move.shard, wanted, owner);
+  const Worker& owner = model_.Of(wanted.owner().node);
+  std::optional<Placement> next = Staff(model_, move.shard, wanted, owner);
   if (!next || owner.presence != Presence::kUp || !Contains(Places(*next, move.duty), move.to->process))
     return std::nullopt;
   if (next->members.size() < PlacementOf(move.shard).members.size()) return std::nullopt;
   // A holder that is only slow is not rescued while it has the one whole tree.
-  const auto whole = [&](const Process& holder) { return fleet_.IsWhole(move.shard, holder); };
+  const auto whole = [&](const Process& holder) { return model_.IsWhole(move.shard, holder); };
   if (HoldsFiles(move.duty) && Rescues(move) && move.from->syncs() && whole(move.from->process) &&
       std::ranges::none_of(next->Holders(), whole)) {
     return std::nullopt;
@@ -118,13 +118,13 @@ std::optional<Placement> Round::Plan(const Move& move) const {
   if (!Rescues(move) && !std::ranges::all_of(next->Holders(), foreseen)) return std::nullopt;
   const auto stray = [&](const Process& member) { return !wanted.HasFollower(member); };
   if (move.duty == Duty::kMember && std::ranges::any_of(next->members, stray)) return std::nullopt;
-  return Staff(fleet_, move.shard, *next, owner) == next ? next : std::nullopt;
+  return Staff(model_, move.shard, *next, owner) == next ? next : std::nullopt;
 }
 
 bool Round::Make(const Move& move) {
   const std::optional<Placement> next = Plan(move);
   if (!next) return false;
-  fleet_.Assign(move.shard, *next);
+  model_.Assign(move.shard, *next);
   readiness_[move.shard] = Readiness::kChanging;
   moved_.push_back(move.shard);
   brake_.on_move(move.shard);

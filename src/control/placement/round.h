@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "control/placement/fleet.h"
+#include "control/placement/cluster_model.h"
 
 namespace tercet::control {
 
@@ -34,17 +34,17 @@ struct Move {
 // The moves of one call of Balance, and the rules that each must keep. No shard moves twice.
 class Round {
  public:
-  Round(Fleet& fleet, std::vector<Readiness> readiness, const Brake& brake);
+  Round(ClusterModel& model, std::vector<Readiness> readiness, const Brake& brake);
 
-  const Fleet& fleet() const { return fleet_; }
-  const Placement& PlacementOf(ShardId shard) const { return fleet_.placement(shard).value(); }
-  const Worker& OwnerOf(ShardId shard) const { return fleet_.Of(PlacementOf(shard).owner().node); }
+  const ClusterModel& model() const { return model_; }
+  const Placement& PlacementOf(ShardId shard) const { return model_.placement(shard).value(); }
+  const Worker& OwnerOf(ShardId shard) const { return model_.Of(PlacementOf(shard).owner().node); }
   const std::vector<ShardId>& moved() const { return moved_; }
   // It has made as many moves, or weighed as many, as one call has time for.
   bool full() const;
   // From now on it is also full while this many shards are changing or copying their logs, for whatever reason.
   void LimitUnderWay(size_t shards);
-  void SetFilling(NodeId node, bool filling) { fleet_.SetFilling(node, filling); }
+  void SetFilling(NodeId node, bool filling) { model_.SetFilling(node, filling); }
   // Only for a search that ended in a move or at the brake, so that those that never can don't shut others out.
   void NoteWeighed(size_t moves) { weighed_ += moves; }
 
@@ -64,10 +64,10 @@ class Round {
 
  private:
   // The node that gives the duty should have none of it.
-  bool Rescues(const Move& move) const { return fleet_.Capacity(*move.from, move.duty) == 0; }
+  bool Rescues(const Move& move) const { return model_.Capacity(*move.from, move.duty) == 0; }
   Placement Wanted(const Move& move) const;
 
-  Fleet& fleet_;
+  ClusterModel& model_;
   std::vector<Readiness> readiness_;
   const Brake& brake_;
   std::vector<ShardId> moved_;

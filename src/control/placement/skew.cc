@@ -46,8 +46,8 @@ double LoadOf(const Worker& owner, const std::vector<double>& rates) {
 }
 
 // The owners with `skew` times their share of the load or more.
-std::vector<NodeId> Overloaded(const Fleet& fleet, const std::vector<double>& rates, double skew) {
-  const auto& owners = fleet.Alive(Role::kWrite);
+std::vector<NodeId> Overloaded(const ClusterModel& model, const std::vector<double>& rates, double skew) {
+  const auto& owners = model.Alive(Role::kWrite);
   double capacities = 0;
   for (const Worker* owner : owners) capacities += owner->available() ? owner->capacity : 0;
   const double full_share = Pressure(std::reduce(rates.begin(), rates.end()), capacities);
@@ -67,13 +67,13 @@ std::vector<NodeId> Overloaded(const Fleet& fleet, const std::vector<double>& ra
 
 }  // namespace
 
-bool SkewWatch::Observe(const Fleet& fleet, const std::vector<double>& served, Instant now) {
+bool SkewWatch::Observe(const ClusterModel& model, const std::vector<double>& served, Instant now) {
   const std::vector<double> rates = KeepOnlyHot(served);
   const std::vector<double> before = weights_;
   const auto noticeable = [&](const Worker* owner) { return LoadOf(*owner, rates) >= kNoticeableRate; };
-  if (!Alike(rates) && std::ranges::any_of(fleet.Alive(Role::kWrite), noticeable)) hot_at_ = now;
-  const bool mild = MildSkewHasLasted(fleet, rates, now);
-  if (SharpSkewHasLasted(fleet, rates, now)) {
+  if (!Alike(rates) && std::ranges::any_of(model.Alive(Role::kWrite), noticeable)) hot_at_ = now;
+  const bool mild = MildSkewHasLasted(model, rates, now);
+  if (SharpSkewHasLasted(model, rates, now)) {
     Weigh(sums_);
   } else if (mild) {
     Weigh(smoothed_);
@@ -83,8 +83,8 @@ bool SkewWatch::Observe(const Fleet& fleet, const std::vector<double>& served, I
   return weights_ != before;
 }
 
-bool SkewWatch::SharpSkewHasLasted(const Fleet& fleet, const std::vector<double>& rates, Instant now) {
-  if (Overloaded(fleet, rates, kSharpSkew).empty()) {
+bool SkewWatch::SharpSkewHasLasted(const ClusterModel& model, const std::vector<double>& rates, Instant now) {
+  if (Overloaded(model, rates, kSharpSkew).empty()) {
     sharp_since_.reset();
     return false;
   }
@@ -97,13 +97,13 @@ bool SkewWatch::SharpSkewHasLasted(const Fleet& fleet, const std::vector<double>
 }
 
 // It must be the same owner throughout: moves can't keep up with a load that wanders.
-bool SkewWatch::MildSkewHasLasted(const Fleet& fleet, const std::vector<double>& rates, Instant now) {
+bool SkewWatch::MildSkewHasLasted(const ClusterModel& model, const std::vector<double>& rates, Instant now) {
   smoothed_.resize(rates.size());
   std::ranges::transform(smoothed_, rates, smoothed_.begin(),
                          [](double old, double rate) { return old + kSmoothing * (rate - old); });
   std::map<NodeId, Instant> before = std::exchange(busy_since_, {});
   bool lasted = false;
-  for (const NodeId owner : Overloaded(fleet, smoothed_, kMildSkew)) {
+  for (const NodeId owner : Overloaded(model, smoothed_, kMildSkew)) {
     const Instant since = busy_since_[owner] = before.try_emplace(owner, now).first->second;
     lasted = lasted || now - since >= kMildSkewLasts;
   }

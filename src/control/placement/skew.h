@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/units.h"
-#include "control/placement/fleet.h"
+#include "control/placement/cluster_model.h"
 
 namespace tercet::control {
 
@@ -15,14 +15,14 @@ class SkewWatch {
  public:
   // `served` gives each shard's requests a second. To be called about once a second. Returns whether the weights
   // changed.
-  bool Observe(const Fleet& fleet, const std::vector<double>& served, Instant now);
+  bool Observe(const ClusterModel& model, const std::vector<double>& served, Instant now);
 
   // For Balance.
   const std::vector<double>& weights() const { return weights_; }
 
  private:
-  bool SharpSkewHasLasted(const Fleet& fleet, const std::vector<double>& rates, Instant now);
-  bool MildSkewHasLasted(const Fleet& fleet, const std::vector<double>& rates, Instant now);
+  bool SharpSkewHasLasted(const ClusterModel& model, const std::vector<double>& rates, Instant now);
+  bool MildSkewHasLasted(const ClusterModel& model, const std::vector<double>& rates, Instant now);
   void Weigh(const std::vector<double>& loads);
 
   std::vector<double> weights_;

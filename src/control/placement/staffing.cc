@@ -28,8 +28,8 @@ bool Clashes(const std::vector<Process>& processes, const Process& process, Apar
 
 class Staffing {
  public:
-  Staffing(const Fleet& fleet, ShardId shard, const Placement& old, const Worker& owner)
-      : fleet_(fleet), shard_(shard), old_(old), owner_(owner), next_{.epoch = old.epoch, .members = {owner.process}} {}
+  Staffing(const ClusterModel& model, ShardId shard, const Placement& old, const Worker& owner)
+      : model_(model), shard_(shard), old_(old), owner_(owner), next_{.epoch = old.epoch, .members = {owner.process}} {}
 
   std::optional<Placement> Run() && {
     ChooseHolders();
@@ -43,10 +43,10 @@ class Staffing {
  private:
   template <class Judge>
   const Worker* Find(Role role, Duty duty, Judge judge) const {
-    return Pick(fleet_, {shard_, role, duty, owner_.id()}, judge);
+    return Pick(model_, {shard_, role, duty, owner_.id()}, judge);
   }
 
-  const Worker& Of(const Process& process) const { return fleet_.Of(process.node); }
+  const Worker& Of(const Process& process) const { return model_.Of(process.node); }
   bool Fits(const Worker& node) const { return node.available() && owner_.Reaches(node.id()); }
 
   // Holders
@@ -72,7 +72,7 @@ class Staffing {
 
   bool HasWholeTree(const Process& holder) const {
     return Works(Of(holder)) && std::ranges::any_of(old_.Holders(), [&](const Process& listed) {
-             return listed.node == holder.node && fleet_.IsWhole(shard_, listed);
+             return listed.node == holder.node && model_.IsWhole(shard_, listed);
            });
   }
 
@@ -83,14 +83,14 @@ class Staffing {
       if (eligible && Works(node) && (node.draining || !Names(next_.Holders(), node.id()))) nodes.push_back(&node);
     };
     for (const Process& holder : old_.Holders()) add(Of(holder), true);
-    for (const NodeId id : fleet_.unreleased(shard_)) add(fleet_.Of(id), fleet_.Of(id).presence == Presence::kUp);
-    for (const NodeId id : fleet_.former_holders(shard_)) {
-      add(fleet_.Of(id), fleet_.Of(id).presence == Presence::kUp && fleet_.Of(id).draining);
+    for (const NodeId id : model_.unreleased(shard_)) add(model_.Of(id), model_.Of(id).presence == Presence::kUp);
+    for (const NodeId id : model_.former_holders(shard_)) {
+      add(model_.Of(id), model_.Of(id).presence == Presence::kUp && model_.Of(id).draining);
     }
     return nodes;
   }
 
-  bool WasWhole(const Process& holder) const { return fleet_.WasWhole(shard_, holder.node); }
+  bool WasWhole(const Process& holder) const { return model_.WasWhole(shard_, holder.node); }
 
   // One that would take another's place needs the better claim, or the two would take turns.
   bool MayAnchor(const Worker& node) const {
@@ -110,11 +110,11 @@ class Staffing {
   // place.
   const Worker* FindAnchor() const {
     const auto suffices = [this](const Process& holder) { return !Of(holder).draining && HasWholeTree(holder); };
-    if (!fleet_.HasFiles(shard_) || std::ranges::any_of(next_.Holders(), suffices)) return nullptr;
+    if (!model_.HasFiles(shard_) || std::ranges::any_of(next_.Holders(), suffices)) return nullptr;
     std::vector<const Worker*> nodes = LeftOut();
     std::erase_if(nodes, [this](const Worker* node) { return !MayAnchor(*node); });
     const auto best = std::ranges::max_element(nodes, {}, [&](const Worker* node) {
-      return std::tuple(HasWholeTree(node->process), WasWhole(node->process), !fleet_.FellShort(shard_, node->process),
+      return std::tuple(HasWholeTree(node->process), WasWhole(node->process), !model_.FellShort(shard_, node->process),
                         Names(old_.Holders(), node->id()), node->role == Role::kBackup);
     });
     return best == nodes.end() ? nullptr : *best;
@@ -127,7 +127,7 @@ class Staffing {
   }
 
   bool Takes(const Worker& node, Duty duty) const {
-    return node.available() && fleet_.Capacity(node, duty) > 0 && fleet_.HasSpace(node);
+    return node.available() && model_.Capacity(node, duty) > 0 && model_.HasSpace(node);
   }
 
   // For a place that must be filled. A full disk is freed only by merging deletions, so one that was away with the
@@ -135,16 +135,16 @@ class Staffing {
   bool TakesInNeed(const Worker& node) const {
     if (node.available()) return true;
     return node.presence == Presence::kUp && !node.draining && !node.leaving && !node.stalled &&
-           (fleet_.OnceHeld(shard_, node.id()) || std::ranges::binary_search(node.files_left, shard_));
+           (model_.OnceHeld(shard_, node.id()) || std::ranges::binary_search(node.files_left, shard_));
   }
 
-  bool WaitsFor(const Worker& backup) const { return CanWaitFor(fleet_, shard_, old_, backup.id()); }
+  bool WaitsFor(const Worker& backup) const { return CanWaitFor(model_, shard_, old_, backup.id()); }
 
   void KeepBackups() {
     for (const Process& process : old_.backups) {
       const Worker& node = Of(process);
-      if (node.awaited() && !(fleet_.HasFiles(shard_) && WaitsFor(node))) continue;
-      if (KeepsFiles(node, Role::kBackup, Presence::kAwaited) && next_.backups.size() < fleet_.backup_copies() &&
+      if (node.awaited() && !(model_.HasFiles(shard_) && WaitsFor(node))) continue;
+      if (KeepsFiles(node, Role::kBackup, Presence::kAwaited) && next_.backups.size() < model_.backup_copies() &&
           !OnMachine(next_.backups, node.process.machine)) {
         next_.backups.push_back(node.process);
       }
@@ -206,7 +206,7 @@ class Staffing {
           !OnMachine(next_.backups, process.machine) || (replaced != Process{} && replaced.machine == process.machine);
       if (!free || !(needed ? TakesInNeed(node) : Takes(node, Duty::kBackup)) || !Connected(node)) return Penalty();
       // A shard's only backup is also its log's third member, which the owner's zone can't supply.
-      const int beside_owner = fleet_.backup_copies() == 1 ? Closeness(process, owner_.process) : 0;
+      const int beside_owner = model_.backup_copies() == 1 ? Closeness(process, owner_.process) : 0;
       return Penalty((kOneMachine + 1) * Crowding(next_, replaced, process) + beside_owner +
                      (node.disk_full ? kLastResort : 0));
     });
@@ -222,7 +222,7 @@ class Staffing {
   }
 
   void AddBackups() {
-    while (next_.backups.size() < fleet_.backup_copies()) {
+    while (next_.backups.size() < model_.backup_copies()) {
       const Worker* backup = FindBackup({});
       if (backup == nullptr) return;
       next_.backups.push_back(backup->process);
@@ -248,8 +248,8 @@ class Staffing {
   bool BringInDistantBackup() {
     const auto placed = [this](const Worker& node) { return node.shards(Duty::kBackup).contains(shard_); };
     const Worker* distant = Find(Role::kBackup, Duty::kBackup, [&](const Worker& node) {
-      const bool welcome = placed(node) || fleet_.HasSpace(node);
-      const bool returns = fleet_.least_zones() > 1 && Contains(fleet_.unreleased(shard_), node.id());
+      const bool welcome = placed(node) || model_.HasSpace(node);
+      const bool returns = model_.least_zones() > 1 && Contains(model_.unreleased(shard_), node.id());
       const bool allowed = node.available() && Seconds(node, Apart::kZones) &&
                            !OnMachine(next_.backups, node.process.machine) &&
                            (welcome || returns || InstallsNeedAnotherZone());
@@ -268,7 +268,7 @@ class Staffing {
   // An owner releases a former holder once the listed ones are whole. So the last that works in a second zone stays
   // listed, or returns, however long it has been draining. Returns whether there is one.
   bool KeepDrainingHolder() {
-    if (fleet_.least_zones() < 2) return false;
+    if (model_.least_zones() < 2) return false;
     const std::vector<Process>& near = next_.mergers.empty() ? next_.backups : next_.mergers;
     for (const Worker* node : LeftOut()) {
       if (!node->draining || !Connected(*node) || InZoneOf(near, node->process)) continue;
@@ -279,7 +279,7 @@ class Staffing {
     return false;
   }
 
-  bool InstallsNeedAnotherZone() const { return fleet_.NeedsZoneBesides(next_.mergers.front(), Duty::kBackup); }
+  bool InstallsNeedAnotherZone() const { return model_.NeedsZoneBesides(next_.mergers.front(), Duty::kBackup); }
 
   // Keeps a holder of another zone listed though it can't sync, so that no file is installed in one zone alone. A
   // backup is best, since a merge node takes the place of the stand-in. Returns whether there is one.
@@ -300,18 +300,18 @@ class Staffing {
   // Deleting can free a full holder only while it follows the manifest, and nothing else may take its last copy. So the
   // last one of a second zone stays listed, or returns, and hand-offs wait for it. Returns whether there is one.
   bool KeepFullHolder() {
-    if (fleet_.least_zones() < 2) return false;
+    if (model_.least_zones() < 2) return false;
     std::vector<NodeId> nodes;
     for (const Process& holder : old_.Holders()) nodes.push_back(holder.node);
-    for (const Process& holder : fleet_.placement(shard_).value_or(old_).Holders()) nodes.push_back(holder.node);
-    std::ranges::copy(fleet_.unreleased(shard_), std::back_inserter(nodes));
+    for (const Process& holder : model_.placement(shard_).value_or(old_).Holders()) nodes.push_back(holder.node);
+    std::ranges::copy(model_.unreleased(shard_), std::back_inserter(nodes));
     const auto full = std::ranges::find_if(nodes, [this](NodeId id) {
-      const Worker& node = fleet_.Of(id);
+      const Worker& node = model_.Of(id);
       return node.presence <= Presence::kAway && node.disk_full && !node.stalled && !node.draining &&
              node.role != Role::kWrite && Connected(node) && !InZoneOf(next_.mergers, node.process);
     });
     if (full == nodes.end()) return false;
-    const Worker& node = fleet_.Of(*full);
+    const Worker& node = model_.Of(*full);
     if (node.role == Role::kMerge) {
       next_.mergers = {next_.mergers.front(), node.process};
     } else if (!next_.HasBackup(node.process)) {
@@ -326,7 +326,7 @@ class Staffing {
       return;
     }
     if (HasSecondCopy()) return;
-    if (fleet_.zone_count() > 1 && (FindSecondCopy(Apart::kZones) || BringInDistantBackup() || KeepDrainingHolder()))
+    if (model_.zone_count() > 1 && (FindSecondCopy(Apart::kZones) || BringInDistantBackup() || KeepDrainingHolder()))
       return;
     const bool on_two_machines = FindSecondCopy(Apart::kMachines);
     if ((InstallsNeedAnotherZone() && KeepDistantHolder()) || !on_two_machines || KeepFullHolder()) return;
@@ -357,7 +357,7 @@ class Staffing {
   template <class Test>
   bool AddMember(Role role, Test test) {
     if (std::ssize(next_.members) == kFullLog) return false;
-    if (apart_ == Apart::kZones && next_.members.size() >= fleet_.zone_count()) return false;
+    if (apart_ == Apart::kZones && next_.members.size() >= model_.zone_count()) return false;
     return Enlist(Find(role, Duty::kMember, [&](const Worker& node) {
       if (!HasRoomFor(node) || !test(node)) return Penalty();
       // A listed backup follows the log anyway, and another node should leave its zone free for it.
@@ -397,12 +397,12 @@ class Staffing {
       apart_ = apart;
       FillMembers([](const Worker& node) { return node.quick(); });
       FillMembers([](const Worker&) { return true; });
-      if (apart == Apart::kZones && next_.members.size() == 1 && fleet_.least_zones() > 1) {
+      if (apart == Apart::kZones && next_.members.size() == 1 && model_.least_zones() > 1) {
         // A draining member stays until another of a second zone can take its place.
         KeepMember([this](const Worker& node) { return node.draining && node.syncs() && owner_.Reaches(node.id()); });
       }
       if (next_.members.size() > 1) continue;
-      if (apart == Apart::kZones && !fleet_.NeedsZoneBesides(owner_.process, Duty::kMember)) continue;
+      if (apart == Apart::kZones && !model_.NeedsZoneBesides(owner_.process, Duty::kMember)) continue;
       AddAnyMember();
       if (next_.members.size() == 1) return;
     }
@@ -419,7 +419,7 @@ class Staffing {
     }
   }
 
-  const Fleet& fleet_;
+  const ClusterModel& model_;
   ShardId shard_;
   const Placement& old_;
   const Worker& owner_;
@@ -430,8 +430,8 @@ class Staffing {
 
 }  // namespace
 
-std::optional<Placement> Staff(const Fleet& fleet, ShardId shard, const Placement& old, const Worker& owner) {
-  return Staffing(fleet, shard, old, owner).Run();
+std::optional<Placement> Staff(const ClusterModel& model, ShardId shard, const Placement& old, const Worker& owner) {
+  return Staffing(model, shard, old, owner).Run();
 }
 
 bool DisplacesVoter(const Placement& placement, const Process& member) {

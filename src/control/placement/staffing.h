@@ -2,14 +2,14 @@
 
 #include <optional>
 
-#include "control/placement/fleet.h"
+#include "control/placement/cluster_model.h"
 
 namespace tercet::control {
 
 // The placement under `owner` that keeps as much of `old` as the fleet's condition allows and fills the gaps. It has
 // the epoch of `old`, which may be blank. Empty if the log can't have a second machine, or a second zone
 // that it needs.
-std::optional<Placement> Staff(const Fleet& fleet, ShardId shard, const Placement& old, const Worker& owner);
+std::optional<Placement> Staff(const ClusterModel& model, ShardId shard, const Placement& old, const Worker& owner);
 
 // Whether `member` is in the zone of the only backup that could vote.
 bool DisplacesVoter(const Placement& placement, const Process& member);

@@ -2,7 +2,7 @@
 
 #include <boost/container/small_vector.hpp>
 
-#include "control/placement/fleet.h"
+#include "control/placement/cluster_model.h"
 
 namespace tercet::control {
 

@@ -15,24 +15,24 @@ constexpr Duration kLongestRecovery = 5s;
 
 // Shares count only the nodes that report. Moves that suit a part of the cluster would be undone when the rest is
 // heard.
-bool ManyAreSilent(const Fleet& fleet) {
+bool ManyAreSilent(const ClusterModel& model) {
   constexpr size_t kOneIn = 20;
   size_t alive = 0;
   size_t silent = 0;
   for (const Role role : {Role::kWrite, Role::kMerge, Role::kBackup}) {
-    alive += fleet.Alive(role).size();
-    silent += std::ranges::count(fleet.Alive(role), Presence::kSilent, &Worker::presence);
+    alive += model.Alive(role).size();
+    silent += std::ranges::count(model.Alive(role), Presence::kSilent, &Worker::presence);
   }
   return silent > std::max(kFewNodes, alive / kOneIn);
 }
 
 }  // namespace
 
-Balancer::Balancer(Runtime& runtime, Fleet& fleet, Shards& shards)
-    : runtime_(runtime), fleet_(fleet), shards_(shards) {}
+Balancer::Balancer(Runtime& runtime, ClusterModel& model, Shards& shards)
+    : runtime_(runtime), model_(model), shards_(shards) {}
 
 void Balancer::Run() {
-  if (ManyAreSilent(fleet_)) return;
+  if (ManyAreSilent(model_)) return;
   const Instant now = runtime_.Now();
   bool reweighed = false;
   if (now >= weigh_at_) {
@@ -44,7 +44,7 @@ void Balancer::Run() {
 }
 
 bool Balancer::Behind() const {
-  return !ManyAreSilent(fleet_) && (fleet_version_ != fleet_.version() || readiness_ != Readinesses());
+  return !ManyAreSilent(model_) && (model_version_ != model_.version() || readiness_ != Readinesses());
 }
 
 std::vector<Readiness> Balancer::Readinesses() const {
@@ -62,44 +62,44 @@ void Balancer::MeasureShards() {
     bytes += shard.serving()->deep_bytes;
     ++count;
   }
-  if (count > 0) fleet_.NoteShardBytes(bytes / count);
+  if (count > 0) model_.NoteShardBytes(bytes / count);
 }
 
 bool Balancer::WeighShards() {
   std::vector<double> rates;
   for (const Shard& shard : shards_.all()) rates.push_back(shard.writes.rate() + shard.reads.rate());
-  const bool changed = skew_.Observe(fleet_, rates, runtime_.Now());
+  const bool changed = skew_.Observe(model_, rates, runtime_.Now());
   if (changed) runtime_.Count("control.reweighed");
   return changed;
 }
 
 void Balancer::Spread(bool reweighed) {
   std::vector<Readiness> readiness = Readinesses();
-  if (!reweighed && readiness == readiness_ && fleet_version_ == fleet_.version()) return;
+  if (!reweighed && readiness == readiness_ && model_version_ == model_.version()) return;
   readiness_ = readiness;
-  fleet_version_ = fleet_.version();
+  model_version_ = model_.version();
   const auto holds = [this, recovering = Recovering(readiness)](NodeId node) {
     const bool held = recovering.contains(node) || shards_.Busy(node);
-    if (held) fleet_version_ = 0;
+    if (held) model_version_ = 0;
     return held;
   };
   const auto on_move = [this](ShardId id) {
     runtime_.Count("control.moved_for_balance");
     shards_.ProposeAssigned(id);
-    fleet_version_ = 0;
+    model_version_ = 0;
   };
-  Balance(fleet_, std::move(readiness), skew_.weights(), {holds, on_move});
+  Balance(model_, std::move(readiness), skew_.weights(), {holds, on_move});
 }
 
 std::set<NodeId> Balancer::Recovering(const std::vector<Readiness>& readiness) const {
   std::set<NodeId> nodes;
   for (ShardId id = 0; id < readiness.size(); ++id) {
-    const auto& placement = fleet_.placement(id);
+    const auto& placement = model_.placement(id);
     const auto& mended_at = shards_.all()[id].mended_at;
     const bool recent = mended_at && runtime_.Now() - *mended_at < kLongestRecovery;
     if (!placement || !recent || readiness[id] >= Readiness::kCopyingFiles) continue;
     for (const Process& member : placement->members) {
-      if (fleet_.Of(member.node).role == Role::kWrite) nodes.insert(member.node);
+      if (model_.Of(member.node).role == Role::kWrite) nodes.insert(member.node);
     }
   }
   return nodes;

@@ -11,7 +11,7 @@ namespace tercet::control {
 // Makes the moves that no fault forces: for shares that follow capacity, and for measured load.
 class Balancer {
  public:
-  Balancer(Runtime& runtime, Fleet& fleet, Shards& shards);
+  Balancer(Runtime& runtime, ClusterModel& model, Shards& shards);
 
   // Starts every move that is due. Cheap when nothing has changed.
   void Run();
@@ -27,13 +27,13 @@ class Balancer {
   std::set<NodeId> Recovering(const std::vector<Readiness>& readiness) const;
 
   Runtime& runtime_;
-  Fleet& fleet_;
+  ClusterModel& model_;
   Shards& shards_;
   SkewWatch skew_;
   Instant weigh_at_;
   // What Balance was last given.
   std::vector<Readiness> readiness_;
-  uint64_t fleet_version_ = 0;  // Zero if it has more to do in any case.
+  uint64_t model_version_ = 0;  // Zero if it has more to do in any case.
 };
 
 }  // namespace tercet::control

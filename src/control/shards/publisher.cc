@@ -6,7 +6,7 @@
 #include <utility>
 #include <vector>
 
-#include "control/placement/fleet.h"
+#include "control/placement/cluster_model.h"
 
 namespace tercet::control {
 namespace {

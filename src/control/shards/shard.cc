@@ -59,7 +59,7 @@ Shard::Heard Shard::Hear(const Process& from, const ShardReport& report, Duratio
   const uint64_t highest = std::max(report.highest_epoch, report.epoch.number);
   const bool known = highest <= std::exchange(highest_epoch, std::max(highest_epoch, highest));
   const bool serves = report.phase == ShardPhase::kServing;
-  if (serves) reached = std::max(reached, Reached{report.epoch, report.commit});
+  if (serves) reached = std::max(reached, CommitPoint{report.epoch, report.commit});
   const bool needs_time = now - changed_at < std::min(kTurnsPerChange * turn, kLongestChange);
 
   if (record.proposal && IsAbout(report, from, record.proposal->next)) {

@@ -23,7 +23,7 @@ struct Shard {
   bool storing = false;  // Until etcd has it, nodes are not told and nothing else is decided.
   Instant changed_at;
   uint64_t highest_epoch = 0;
-  Reached reached;
+  CommitPoint reached;
   std::optional<Word> of_active;    // The last that the active epoch's owner said.
   std::optional<Word> of_proposal;  // The last that the proposal's owner said.
   Instant alive_at;                 // When it last served, or its epoch last changed, or it said what it waits for.

@@ -33,7 +33,7 @@ bool Lapsed(const Shard& shard) {
 }
 
 // Of a shard that serves.
-Fleet::Files FilesOf(const Shard& shard) {
+ClusterModel::Files FilesOf(const Shard& shard) {
   if (!shard.holdings.has_files()) return {};
   const Holding& files = shard.holdings.files();
   std::vector<Process> whole = files.keepers;
@@ -42,10 +42,10 @@ Fleet::Files FilesOf(const Shard& shard) {
   return {std::move(whole), files.keepers, shard.serving()->former_holders, shard.holdings.roll_called()};
 }
 
-bool LacksOnlyTheAwaited(const Fleet& fleet, const Placement& active, const ShardReport& report) {
+bool LacksOnlyTheAwaited(const ClusterModel& model, const Placement& active, const ShardReport& report) {
   std::vector<Process> lacking = active.Holders();
   std::erase_if(lacking, [&report](const Process& holder) { return Contains(report.whole_holders, holder.node); });
-  return lacking.size() == 1 && fleet.Of(lacking.front().node).awaited();
+  return lacking.size() == 1 && model.Of(lacking.front().node).awaited();
 }
 
 // Stands for the members of an epoch of which only the number is known. It never answers.
@@ -58,16 +58,16 @@ bool Settles(Epoch adopted, const Placement& unsettled) {
 }
 
 // A full or sick disk keeps the placement from committing, and another node could take its vote.
-bool Rescuable(const Fleet& fleet, ShardId shard, const Placement& placement) {
-  if (CanCommit(fleet, placement)) return false;
-  const std::optional<Placement> next = Repair(fleet, shard, {});
-  return next && CanCommit(fleet, *next);
+bool Rescuable(const ClusterModel& model, ShardId shard, const Placement& placement) {
+  if (CanCommit(model, placement)) return false;
+  const std::optional<Placement> next = Repair(model, shard, {});
+  return next && CanCommit(model, *next);
 }
 
 // Too few of its members still run to tell where the log ends, so the next owner must hear from every member and holder
 // that is up. This foresees what IsBeyondDoubt will tell that owner.
-bool InDoubt(const Fleet& fleet, const Placement& placement) {
-  const auto stopped = [&](const Process& member) { return !fleet.Runs(member); };
+bool InDoubt(const ClusterModel& model, const Placement& placement) {
+  const auto stopped = [&](const Process& member) { return !model.Runs(member); };
   return stopped(placement.owner()) && std::ranges::count_if(placement.members, stopped) > 1;
 }
 
@@ -78,16 +78,16 @@ bool Unplaced(const Shard& shard) { return !shard.record.active && !shard.record
 
 }  // namespace
 
-Shards::Shards(Runtime& runtime, MetadataStore& metadata_store, Fleet& fleet, Publisher& publisher)
+Shards::Shards(Runtime& runtime, MetadataStore& metadata_store, ClusterModel& model, Publisher& publisher)
     : runtime_(runtime),
       metadata_store_(metadata_store),
-      fleet_(fleet),
+      model_(model),
       publisher_(publisher),
       review_(runtime, [this] { ReviewRequested(); }) {}
 
 void Shards::Open(uint32_t count, const std::vector<ShardRecord>& records) {
   shards_.resize(count);
-  fleet_.SetShardCount(count);
+  model_.SetShardCount(count);
   for (ShardId id = 0; id < count; ++id) shards_[id].record.shard = id;
   for (const ShardRecord& record : records) {
     Shard& shard = shards_[record.shard];
@@ -98,8 +98,8 @@ void Shards::Open(uint32_t count, const std::vector<ShardRecord>& records) {
     shard.highest_epoch = latest.epoch.number;
     if (record.proposal)
       shard.unsettled = record.proposal->waiver != Waiver::kNone ? latest : record.proposal->unsettled;
-    fleet_.Assign(record.shard, latest);
-    if (record.active) fleet_.NoteFiles(record.shard, {.whole = std::vector<Process>()});
+    model_.Assign(record.shard, latest);
+    if (record.active) model_.NoteFiles(record.shard, {.whole = std::vector<Process>()});
   }
 }
 
@@ -113,13 +113,13 @@ void Shards::NoteAllHeard(bool cluster_is_new) {
   all_heard_ = true;
   blank_allowed_ = cluster_is_new;
   if (!cluster_is_new || std::ranges::none_of(shards_, Unplaced)) return Tick();
-  LayOut(fleet_);
+  LayOut(model_);
   Refine();
 }
 
 // The lease must be renewed meanwhile, so each round has its own turn of the loop.
 void Shards::Refine() {
-  refining_ = RefineLayout(fleet_, [this](ShardId id) { return Unplaced(shards_[id]); });
+  refining_ = RefineLayout(model_, [this](ShardId id) { return Unplaced(shards_[id]); });
   if (!refining_) return Tick();
   runtime_.Count("control.layout_refined");
   runtime_.After(1ms, life_.Bind([this] { Refine(); }));
@@ -132,10 +132,10 @@ ShardEntry Shards::EntryOf(ShardId id) const {
   if (entry.proposal) entry.proposal->reached = shard.record.reached;
   if (!entry.active) return entry;
   for (const Process& backup : entry.active->backups) {
-    if (Contains(shard.readers, backup) && fleet_.Runs(backup)) entry.readers.push_back(backup.node);
+    if (Contains(shard.readers, backup) && model_.Runs(backup)) entry.readers.push_back(backup.node);
   }
   // Clients spread their reads evenly, so a slow backup is listed only where there is no other.
-  const auto slow = [this](NodeId node) { return fleet_.Capacity(fleet_.Of(node), Duty::kMember) < kLeastToRead; };
+  const auto slow = [this](NodeId node) { return model_.Capacity(model_.Of(node), Duty::kMember) < kLeastToRead; };
   if (!std::ranges::all_of(entry.readers, slow)) std::erase_if(entry.readers, slow);
   return entry;
 }
@@ -143,18 +143,18 @@ ShardEntry Shards::EntryOf(ShardId id) const {
 bool Shards::Serves(ShardId id) const {
   const Shard& shard = shards_[id];
   return shard.serving() != nullptr && runtime_.Now() - shard.of_active->at <= kReportLife &&
-         fleet_.Runs(shard.record.active->owner());
+         model_.Runs(shard.record.active->owner());
 }
 
 Readiness Shards::ReadinessOf(ShardId id) const {
   const Shard& shard = shards_[id];
-  if (shard.storing || shard.record.proposal || shard.needs_epoch || shard.repaired_for != fleet_.version() ||
+  if (shard.storing || shard.record.proposal || shard.needs_epoch || shard.repaired_for != model_.version() ||
       !Serves(id) || shard.serving()->replaying || runtime_.Now() < shard.turn_ends) {
     return Readiness::kChanging;
   }
   const ShardReport& report = *shard.serving();
   if (!report.log_copied || !report.waiting_for.empty()) return Readiness::kCopyingLog;
-  const bool copied = report.files_copied || LacksOnlyTheAwaited(fleet_, *shard.record.active, report);
+  const bool copied = report.files_copied || LacksOnlyTheAwaited(model_, *shard.record.active, report);
   return copied ? Readiness::kSettled : Readiness::kCopyingFiles;
 }
 
@@ -165,7 +165,7 @@ bool Shards::OnReport(const Process& from, const ShardReport& report) {
   if (heard.news) Request(report.shard);
   // An owner of release 0.4.0 does not know the setting.
   if (shard.of_proposal) shard.of_proposal->report.needs_no_operator &= TrustsDisks(publisher_.map().settings);
-  if (shard.serving() != nullptr && fleet_.NoteFiles(report.shard, FilesOf(shard))) {
+  if (shard.serving() != nullptr && model_.NoteFiles(report.shard, FilesOf(shard))) {
     shard.repaired_for = 0;
     Request(report.shard);
   }
@@ -189,7 +189,7 @@ bool Shards::Adopt(const KnownEpoch& known) {
   shard.of_active.reset();
   shard.of_proposal.reset();
   shard.waiver = Waiver::kNone;
-  fleet_.Assign(known.shard, known.placement);
+  model_.Assign(known.shard, known.placement);
   Store(known.shard);
   // It was active whether or not etcd says so.
   publisher_.SetShard(known.shard, EntryOf(known.shard));
@@ -199,7 +199,7 @@ bool Shards::Adopt(const KnownEpoch& known) {
 void Shards::NoteTrace(const KnownEpoch& trace) {
   if (trace.shard >= shards_.size()) return;
   Shard& shard = shards_[trace.shard];
-  if (trace.placement.members.empty()) shard.reached = std::max(shard.reached, Reached{trace.placement.epoch});
+  if (trace.placement.members.empty()) shard.reached = std::max(shard.reached, CommitPoint{trace.placement.epoch});
   Unsettle(trace);
 }
 
@@ -220,7 +220,7 @@ void Shards::Unsettle(const KnownEpoch& trace) {
 }
 
 void Shards::OnNodeChanged(NodeId node) {
-  for (const std::set<ShardId>& duty : fleet_.Of(node).duties) {
+  for (const std::set<ShardId>& duty : model_.Of(node).duties) {
     for (const ShardId id : duty) Request(id);
   }
 }
@@ -240,7 +240,7 @@ void Shards::Tick() {
   for (ShardId id = 0; id < shards_.size(); ++id) {
     Shard& shard = shards_[id];
     const bool quiet = !shard.record.proposal && shard.serving() != nullptr && !shard.needs_epoch && !shard.unsettled &&
-                       !GivenUp(shard.record) && shard.repaired_for == fleet_.version() &&
+                       !GivenUp(shard.record) && shard.repaired_for == model_.version() &&
                        !shard.Stalled(runtime_.Now());
     if (!quiet) routine_.insert(routine_.end(), id);
   }
@@ -281,14 +281,14 @@ void Shards::Review(ShardId id) {
   }
   // The members may return on old images, and only after this leader has gone.
   // If every node has gone, none is found down, so the silence of all members must do.
-  const auto reports = [this](const Process& member) { return fleet_.Of(member.node).presence == Presence::kUp; };
+  const auto reports = [this](const Process& member) { return model_.Of(member.node).presence == Presence::kUp; };
   const std::optional<Placement>& active = shard.record.active;
-  const bool halted = !active || !fleet_.Runs(active->owner()) || std::ranges::none_of(active->members, reports);
+  const bool halted = !active || !model_.Runs(active->owner()) || std::ranges::none_of(active->members, reports);
   if (halted && !shard.storing && shard.record.reached < shard.reached) Store(id);
 }
 
 void Shards::ReviewWaiver(ShardId id, Shard& shard) {
-  const auto runs = [this](const Process& process) { return fleet_.Runs(process); };
+  const auto runs = [this](const Process& process) { return model_.Runs(process); };
   if (shard.waiver == Waiver::kLoss && !std::ranges::all_of(*counted_on_.at(id), runs)) {
     runtime_.Count("control.salvage_called_off");
     runtime_.Log(Severity::kWarning,
@@ -319,17 +319,17 @@ void Shards::ReviewProposal(ShardId id, Shard& shard) {
     return;
   }
   const Placement& proposed = shard.record.proposal->next;
-  const bool maimed = Maimed(proposed) || Rescuable(fleet_, id, proposed);
+  const bool maimed = Maimed(proposed) || Rescuable(model_, id, proposed);
   if (AwaitsParty(shard) && shard.BackingOff(runtime_.Now())) return;
   const bool knows_more = !shard.waiting_for().empty() && AssuranceFor(shard) > shard.record.proposal->assurance;
   const bool failed =
       shard.needs_epoch || knows_more || CallsForNewEpoch(shard.of_proposal) || shard.Stalled(runtime_.Now());
-  if (!maimed && (shard.BackingOff(runtime_.Now()) || (!failed && shard.repaired_for == fleet_.version()))) return;
-  shard.repaired_for = fleet_.version();
+  if (!maimed && (shard.BackingOff(runtime_.Now()) || (!failed && shard.repaired_for == model_.version()))) return;
+  shard.repaired_for = model_.version();
   std::optional<Placement> next = Repaired(id, maimed || failed);
   if (!next) return;
   // Anything less than these can wait until the proposal is active.
-  const Worker& owner = fleet_.Of(proposed.owner().node);
+  const Worker& owner = model_.Of(proposed.owner().node);
   const bool misplaced = next->owner() != proposed.owner() || std::ranges::any_of(proposed.members, [&](auto& member) {
                            return !owner.Reaches(member.node) && !next->HasMember(member);
                          });
@@ -351,30 +351,30 @@ void Shards::ReviewActive(ShardId id, Shard& shard) {
   const bool maimed = !active || Maimed(*active);
   // An owner that only the leader can't hear is left in peace.
   const bool unreported =
-      active && shard.Stalled(runtime_.Now()) && fleet_.Of(active->owner().node).presence == Presence::kUp;
-  if (active && fleet_.Of(active->owner().node).presence == Presence::kSilent) shard.alive_at = runtime_.Now();
+      active && shard.Stalled(runtime_.Now()) && model_.Of(active->owner().node).presence == Presence::kUp;
+  if (active && model_.Of(active->owner().node).presence == Presence::kSilent) shard.alive_at = runtime_.Now();
   const bool failed =
       shard.needs_epoch || shard.unsettled || GivenUp(shard.record) || CallsForNewEpoch(shard.of_active) || unreported;
   // While both machines are there, a leader makes the epoch its own, so that it can later go on with either.
   const auto up = [this](const Process& member) {
-    return fleet_.Of(member.node).presence == Presence::kUp && !fleet_.Of(member.node).unheard;
+    return model_.Of(member.node).presence == Presence::kUp && !model_.Of(member.node).unheard;
   };
   const bool inherited = Serves(id) && active->OnTwoMachines() && active->epoch != shard.own_active &&
                          std::ranges::all_of(active->members, up);
   const bool due = maimed || failed || inherited;
-  if (!maimed && shard.BackingOff(runtime_.Now()) && !Rescuable(fleet_, id, *active)) return;
+  if (!maimed && shard.BackingOff(runtime_.Now()) && !Rescuable(model_, id, *active)) return;
   // A new epoch gets to serve before it is improved on.
   const bool starting = !shard.of_active || Says(shard.of_active, ShardPhase::kOpened);
   if (!due && starting && runtime_.Now() - shard.changed_at < kReportLife) return;
-  if (!due && shard.repaired_for == fleet_.version()) return;
+  if (!due && shard.repaired_for == model_.version()) return;
 
   std::optional<Placement> next = Repaired(id, due);
   if (!next || (!due && *next == *active)) {
-    shard.repaired_for = fleet_.version();
+    shard.repaired_for = model_.version();
     return;
   }
   if (!failed && Serves(id) && AwaitsSignOfLife(id, *next)) return;
-  const Priority priority = failed || !Serves(id) ? Priority::kNow : HasteOf(fleet_, *active);
+  const Priority priority = failed || !Serves(id) ? Priority::kNow : HasteOf(model_, *active);
   if (priority != Priority::kAtLeisure) {
     shard.mended_at = runtime_.Now();
   } else if (shard.serving()->log_copied && !shard.serving()->replaying) {
@@ -392,14 +392,14 @@ void Shards::ReviewActive(ShardId id, Shard& shard) {
 }
 
 bool Shards::Maimed(const Placement& placement) const {
-  return !std::ranges::all_of(placement.members, [this](const Process& member) { return fleet_.Runs(member); });
+  return !std::ranges::all_of(placement.members, [this](const Process& member) { return model_.Runs(member); });
 }
 
 bool Shards::AwaitsParty(const Shard& shard) const {
   if (!shard.record.active || shard.needs_epoch) return false;
   const std::vector<Process>& members = shard.record.active->members;
-  const auto runs = [this](const Process& member) { return fleet_.Runs(member); };
-  const auto down = [this](const Process& member) { return !fleet_.Of(member.node).alive(); };
+  const auto runs = [this](const Process& member) { return model_.Runs(member); };
+  const auto down = [this](const Process& member) { return !model_.Of(member.node).alive(); };
   return std::ranges::none_of(members, runs) && std::ranges::any_of(members, down);
 }
 
@@ -438,7 +438,7 @@ Assurance Shards::AssuranceFor(const Shard& shard) const {
 // The proposal was made without some of them, and has had to wait for them all the same. They have the log and the top.
 bool Shards::AllHaveReturned(const ShardRecord& record) const {
   const auto returned = [this](const Process& member) {
-    return !fleet_.Runs(member) && fleet_.Of(member.node).sound();
+    return !model_.Runs(member) && model_.Of(member.node).sound();
   };
   return record.active && record.proposal && std::ranges::all_of(record.active->members, returned);
 }
@@ -448,11 +448,11 @@ std::optional<Placement> Shards::Repaired(ShardId id, bool new_epoch) const {
   RepairNeeds needs{.new_epoch = new_epoch};
   if (record.active && record.proposal) needs.to_seal = record.active->members;
   if (record.active && shards_[id].waiver == Waiver::kLoss) needs.to_hear = record.active->members;
-  if (record.active && InDoubt(fleet_, *record.active)) needs.to_hear = Everyone(*record.active);
+  if (record.active && InDoubt(model_, *record.active)) needs.to_hear = Everyone(*record.active);
   if (AllHaveReturned(record)) needs.start = record.active;
-  std::optional<Placement> next = Repair(fleet_, id, needs);
-  if (!next || (!new_epoch && next == fleet_.placement(id))) return next;
-  return WithHeardParties(fleet_, id, std::move(*next));
+  std::optional<Placement> next = Repair(model_, id, needs);
+  if (!next || (!new_epoch && next == model_.placement(id))) return next;
+  return WithHeardParties(model_, id, std::move(*next));
 }
 
 void Shards::TakeTurn(Shard& shard, const Placement& next, Priority priority) {
@@ -461,8 +461,8 @@ void Shards::TakeTurn(Shard& shard, const Placement& next, Priority priority) {
 }
 
 void Shards::ProposeAssigned(ShardId id) {
-  std::optional<Placement> next = WithHeardParties(fleet_, id, fleet_.placement(id).value());
-  if (!next || AwaitsSignOfLife(id, *next)) return fleet_.Assign(id, shards_[id].record.active.value());
+  std::optional<Placement> next = WithHeardParties(model_, id, model_.placement(id).value());
+  if (!next || AwaitsSignOfLife(id, *next)) return model_.Assign(id, shards_[id].record.active.value());
   TakeTurn(shards_[id], *next, Priority::kAtLeisure);
   window_.Enter(id, next->owner().node, runtime_.Now());
   Propose(id, std::move(*next));
@@ -471,7 +471,7 @@ void Shards::ProposeAssigned(ShardId id) {
 std::vector<Process> Shards::Running() const {
   std::vector<Process> running;
   for (const Role role : {Role::kWrite, Role::kMerge, Role::kBackup}) {
-    for (const Worker* node : fleet_.Alive(role)) {
+    for (const Worker* node : model_.Alive(role)) {
       if (node->presence == Presence::kUp && !node->unheard) running.push_back(node->process);
     }
   }
@@ -521,12 +521,12 @@ void Shards::Propose(ShardId id, Placement next) {
           ? shard.highest_epoch + 1
           : SalvageEpochNumber(std::max(shard.highest_epoch, shard.reached.epoch.number), runtime_.WallClock());
   next.epoch = {shard.highest_epoch, runtime_.Random()};
-  TERCET_CHECK(!shard.storing && fleet_.MayPropose(next));
+  TERCET_CHECK(!shard.storing && model_.MayPropose(next));
   TERCET_CHECK(!record.active || record.active->epoch < next.epoch);
   if (AtMercyOfOneZone(next, next.Holders())) runtime_.Count("control.placed_at_mercy_of_one_zone");
-  fleet_.Assign(id, next);
+  model_.Assign(id, next);
   shard.own_proposal = next.epoch;
-  const bool await_owner = record.active && fleet_.Runs(record.active->owner());
+  const bool await_owner = record.active && model_.Runs(record.active->owner());
   record.proposal = Proposal{std::move(next), await_owner, shard.waiver, shard.unsettled, AssuranceFor(shard)};
   Store(id);
 }
@@ -535,7 +535,7 @@ void Shards::Activate(ShardId id) {
   Shard& shard = shards_[id];
   ShardRecord& record = shard.record;
   runtime_.Count("control.activated");
-  TERCET_CHECK(fleet_.placement(id) == record.proposal->next);
+  TERCET_CHECK(model_.placement(id) == record.proposal->next);
   if (!record.active || record.active->owner() != record.proposal->next.owner()) {
     shard.writes.Restart();
     shard.reads.Restart();

@@ -22,7 +22,7 @@ namespace tercet::control {
 // A recorded proposal is never just withdrawn, since members may have been sealed for it.
 class Shards {
  public:
-  Shards(Runtime& runtime, MetadataStore& metadata_store, Fleet& fleet, Publisher& publisher);
+  Shards(Runtime& runtime, MetadataStore& metadata_store, ClusterModel& model, Publisher& publisher);
 
   // Before anything else. The detector is made later than this.
   void Consult(Detector& detector) { detector_ = &detector; }
@@ -100,11 +100,11 @@ class Shards {
 
   Runtime& runtime_;
   MetadataStore& metadata_store_;
-  Fleet& fleet_;
+  ClusterModel& model_;
   Publisher& publisher_;
   Detector* detector_ = nullptr;
   std::map<NodeId, std::set<ShardId>> awaiting_;
-  Pace pace_{fleet_};
+  Pace pace_{model_};
   Window window_;
   Lull lull_;
   std::vector<Shard> shards_;

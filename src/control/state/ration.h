@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "cluster/ailment.h"
+#include "cluster/health_fault.h"
 
 namespace tercet::control {
 
@@ -26,7 +26,7 @@ struct KeptTrial {
 
 // How much less than its peers a process gets, and why.
 struct Ration {
-  Ailment ailment = Ailment::kNone;
+  HealthFault health_fault = HealthFault::kNone;
   KeptShare duties;
   KeptShare files;
   KeptTrial trial;  // If this is the node that was relieved last.

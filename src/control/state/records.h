@@ -39,20 +39,20 @@ struct ClusterRecord {
 
 struct NodeRecord {
   using V1 = v1::NodeRecord;
-  NodeInfo info;                 // `up` is not kept.
-  bool placeholder = false;      // A placement names it, and nothing else is known of it.
-  bool draining = false;         // The order book overrules this.
-  bool removed = false;          // Keeps `info.process` out, if that still runs.
-  uint64_t kernel = 0;           // As in CheckIn.
-  Build build;                   // Of the latest process, if that has reported.
-  std::string address_fault;     // Why it can't be reached at its address, if it can't.
-  GivenSettings given;           // To the latest process, if that has reported.
-  std::vector<Address> lessors;  // The --control of the latest process, once a lease binds that.
-  std::optional<Site> site;      // As in CheckIn.
-  std::vector<Process> ended;    // The last few that are known to have ended, since another took their address.
-  uint64_t absent_seconds = 0;   // For how long a backup has been down since it last had all its files.
-  bool emptied = false;          // Before it was removed, it erased all files that had held data.
-  Ration ration;                 // Of the latest process.
+  NodeInfo info;                        // `up` is not kept.
+  bool placeholder = false;             // A placement names it, and nothing else is known of it.
+  bool draining = false;                // The order book overrules this.
+  bool removed = false;                 // Keeps `info.process` out, if that still runs.
+  uint64_t kernel = 0;                  // As in CheckIn.
+  Build build;                          // Of the latest process, if that has reported.
+  std::string address_fault;            // Why it can't be reached at its address, if it can't.
+  GivenSettings given;                  // To the latest process, if that has reported.
+  std::vector<Address> lease_granters;  // The --control of the latest process, once a lease binds that.
+  std::optional<Site> site;             // As in CheckIn.
+  std::vector<Process> ended;           // The last few that are known to have ended, since another took their address.
+  uint64_t absent_seconds = 0;          // For how long a backup has been down since it last had all its files.
+  bool emptied = false;                 // Before it was removed, it erased all files that had held data.
+  Ration ration;                        // Of the latest process.
 };
 
 struct ShardRecord {
@@ -61,8 +61,8 @@ struct ShardRecord {
   std::optional<Placement> active;
   std::optional<Proposal> proposal;
   std::vector<NodeId> former_nodes;  // Unused.
-  Reached reached;                   // When the record was last written.
-  uint64_t given_up = 0;             // Its entry in SalvageMarks.
+  CommitPoint reached;               // When the record was last written.
+  uint64_t given_up = 0;             // Its entry in EpochFloors.
 };
 
 struct Records {

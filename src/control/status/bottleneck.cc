@@ -33,15 +33,15 @@ struct Group {
 
 class Finder {
  public:
-  explicit Finder(const Outlook& outlook) : outlook_(outlook) {}
+  explicit Finder(const StatusInput& status_input) : status_input_(status_input) {}
 
   Bottleneck Run() const {
     for (const Role role : {Role::kWrite, Role::kMerge}) {
-      if (outlook_.fleet.Alive(role).empty())
+      if (status_input_.model.Alive(role).empty())
         return {role, fmt::format("No {0} node is up. Add a {0} node.", RoleName(role))};
     }
     for (const Role role : {Role::kMerge, Role::kWrite, Role::kBackup}) {
-      if (const Group blocking = Select(role, [&](const Node& node) { return Blocks(outlook_, node); })) {
+      if (const Group blocking = Select(role, [&](const Node& node) { return Blocks(status_input_, node); })) {
         return OfDisabled(blocking);
       }
     }
@@ -58,13 +58,13 @@ class Finder {
   }
 
  private:
-  const Diagnosis& Of(const Node& node) const { return outlook_.slow_node_detector.Of(node.id()); }
+  const Diagnosis& Of(const Node& node) const { return status_input_.slow_node_detector.Of(node.id()); }
 
   template <class Test>
   Group Select(Role role, Test test) const {
     Group group{role};
-    for (const Worker* worker : outlook_.fleet.Alive(role)) {
-      const Node* node = outlook_.roster.Find(worker->id());
+    for (const Worker* worker : status_input_.model.Alive(role)) {
+      const Node* node = status_input_.roster.Find(worker->id());
       if (node == nullptr) continue;
       if (!worker->draining && !Of(*node).disabled()) ++group.of;
       if (test(*node)) group.nodes.push_back(node);
@@ -74,22 +74,22 @@ class Finder {
 
   Group With(Role role, Symptom symptom) const {
     return Select(role, [&](const Node& node) {
-      const bool idle = std::ranges::all_of(outlook_.fleet.Of(node.id()).duties, &std::set<ShardId>::empty);
+      const bool idle = std::ranges::all_of(status_input_.model.Of(node.id()).duties, &std::set<ShardId>::empty);
       return !idle && !node.record.draining && Of(node).symptoms.Has(symptom);
     });
   }
 
   Bottleneck OfDisabled(const Group& group) const {
     const Node& first = *group.nodes.front();
-    const AilmentText text = TextOf(Of(first).ailment);
+    const HealthFaultText text = TextOf(Of(first).health_fault);
     std::string words =
         fmt::format("{}{}: {}. ", first.info().name, group.nodes.size() > 1 ? " and others" : "", text.cause);
-    if (std::ranges::any_of(outlook_.fleet.Alive(group.role), [&](const Worker* other) {
-          return other->available() && !outlook_.slow_node_detector.Of(other->id()).disabled();
+    if (std::ranges::any_of(status_input_.model.Alive(group.role), [&](const Worker* other) {
+          return other->available() && !status_input_.slow_node_detector.Of(other->id()).disabled();
         })) {
       return {.words = words + fmt::format("Shards are moving to the other {}.", Plural(group.role))};
     }
-    if (Of(first).ailment == Ailment::kFullDisk) {
+    if (Of(first).health_fault == HealthFault::kFullDisk) {
       return {group.role, words + fmt::format("No other has room. Add {}, or delete keys.", Plural(group.role))};
     }
     return {group.role, words + fmt::format("{} Or add a {} node to take over.", text.cure, RoleName(group.role))};
@@ -97,7 +97,7 @@ class Finder {
 
   Bottleneck OfDebt(const Group& in_debt) const {
     const Group cut_off = Select(Role::kMerge, [&](const Node& merger) {
-      const Worker& worker = outlook_.fleet.Of(merger.id());
+      const Worker& worker = status_input_.model.Of(merger.id());
       return std::ranges::any_of(in_debt.nodes, [&](const Node* owner) { return !worker.Reaches(owner->id()); });
     });
     if (cut_off) {
@@ -145,29 +145,29 @@ class Finder {
     const std::string words = fmt::format("The {} are the bottleneck: {} on {}. ", Plural(role), symptom, group.Who());
     const Duty duty = role == Role::kWrite ? Duty::kOwner : role == Role::kMerge ? Duty::kMerger : Duty::kBackup;
     if (std::ranges::all_of(group.nodes,
-                            [&](auto* node) { return outlook_.fleet.Of(node->id()).shards(duty).size() < 2; })) {
+                            [&](auto* node) { return status_input_.model.Of(node->id()).shards(duty).size() < 2; })) {
       return {.words = words +
                        "One shard is too much for a node, so more nodes would not help. Use faster machines, or "
                        "a cluster of more shards."};
     }
-    if (role == Role::kBackup && group.of < outlook_.fleet.backup_copies()) {
+    if (role == Role::kBackup && group.of < status_input_.model.backup_copies()) {
       return {.words = words + "Another backup would be one more copy. Use a faster machine, or lower backup_copies."};
     }
-    const auto ailing = [&](const Node* node) { return Of(*node).ailment != Ailment::kNone; };
+    const auto ailing = [&](const Node* node) { return Of(*node).health_fault != HealthFault::kNone; };
     if (std::ranges::all_of(group.nodes, ailing) && !group.most()) {
       const Diagnosis& first = Of(*group.nodes[0]);
       const bool sheds = first.disabled() || first.capacity < 1 || first.file_capacity < 1;
-      return {.words =
-                  fmt::format("{}{}{}", words, sheds ? "Its peers are taking over. " : "", TextOf(first.ailment).cure)};
+      return {.words = fmt::format("{}{}{}", words, sheds ? "Its peers are taking over. " : "",
+                                   TextOf(first.health_fault).cure)};
     }
     return {role, words + fmt::format("Add {}.", Plural(role))};
   }
 
-  const Outlook& outlook_;
+  const StatusInput& status_input_;
 };
 
 }  // namespace
 
-Bottleneck FindBottleneck(const Outlook& outlook) { return Finder(outlook).Run(); }
+Bottleneck FindBottleneck(const StatusInput& status_input) { return Finder(status_input).Run(); }
 
 }  // namespace tercet::control

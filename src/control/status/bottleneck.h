@@ -3,7 +3,7 @@
 #include <optional>
 #include <string>
 
-#include "control/status/outlook.h"
+#include "control/status/status_input.h"
 
 namespace tercet::control {
 
@@ -13,6 +13,6 @@ struct Bottleneck {
 };
 
 // Goes by symptoms that have lasted, and quotes no figure, so that it reads the same under a steady load.
-Bottleneck FindBottleneck(const Outlook& outlook);
+Bottleneck FindBottleneck(const StatusInput& status_input);
 
 }  // namespace tercet::control

@@ -8,15 +8,15 @@ namespace tercet::control {
 namespace {
 
 // What the holders themselves report must make up for an owner that does not follow their progress.
-Holding ByTheirOwnWord(const Outlook& outlook, const Holding& files, const Process& owner) {
+Holding ByTheirOwnWord(const StatusInput& status_input, const Holding& files, const Process& owner) {
   Holding checked{.trailing = files.trailing, .keepers = files.keepers};
   for (const Process& holder : files.whole) {
-    const Node* node = outlook.roster.Find(holder.node);
-    if (node == nullptr || !outlook.fleet.Of(holder.node).Reaches(owner.node)) continue;
+    const Node* node = status_input.roster.Find(holder.node);
+    if (node == nullptr || !status_input.model.Of(holder.node).Reaches(owner.node)) continue;
     const std::optional<Instant> since = node->copy_pace.began();
     if (!since) {
       checked.whole.push_back(holder);
-    } else if (outlook.now - *since <= kLongestTrail) {
+    } else if (status_input.now - *since <= kLongestTrail) {
       checked.trailing.push_back(holder);
     }
   }
@@ -24,8 +24,8 @@ Holding ByTheirOwnWord(const Outlook& outlook, const Holding& files, const Proce
 }
 
 // The newest is on two keepers, so one that trails may be counted for as long as none of them is missing.
-Copies Count(const Outlook& outlook, const Holding& holding, const std::vector<Process>& placed, bool fresh) {
-  const auto present = [&](const Process& process) { return Present(outlook, process); };
+Copies Count(const StatusInput& status_input, const Holding& holding, const std::vector<Process>& placed, bool fresh) {
+  const auto present = [&](const Process& process) { return Present(status_input, process); };
   const bool all_present = std::ranges::all_of(holding.keepers, present);
   Copies copies{.newest_in_doubt = !all_present && !fresh};
   for (const Process& process : placed) {
@@ -36,11 +36,12 @@ Copies Count(const Outlook& outlook, const Holding& holding, const std::vector<P
 }
 
 // A holder that has restarted answers reads before an epoch names its new process.
-std::vector<Process> HoldersInReach(const Outlook& outlook, const Placement& active) {
-  const Worker& owner = outlook.fleet.Of(active.owner().node);
+std::vector<Process> HoldersInReach(const StatusInput& status_input, const Placement& active) {
+  const Worker& owner = status_input.model.Of(active.owner().node);
   std::vector<Process> holders = active.Holders();
-  std::erase_if(holders,
-                [&](const Process& each) { return !outlook.fleet.Of(each.node).alive() || !owner.Reaches(each.node); });
+  std::erase_if(holders, [&](const Process& each) {
+    return !status_input.model.Of(each.node).alive() || !owner.Reaches(each.node);
+  });
   return holders;
 }
 
@@ -49,38 +50,39 @@ std::vector<Process> HoldersInReach(const Outlook& outlook, const Placement& act
 bool Copies::OnTwoMachines() const { return !newest_in_doubt && SpanTwoMachines(on); }
 bool Copies::InTwoZones() const { return !newest_in_doubt && SpanTwoZones(on); }
 
-bool Present(const Outlook& outlook, const Process& process) {
-  const Worker& worker = outlook.fleet.Of(process.node);
+bool Present(const StatusInput& status_input, const Process& process) {
+  const Worker& worker = status_input.model.Of(process.node);
   return worker.process == process && worker.presence == Presence::kUp && !worker.stalled && !worker.leaving &&
-         !outlook.absentees.silent.contains(process.node);
+         !status_input.absentees.silent.contains(process.node);
 }
 
-CopyCount CountCopies(const Outlook& outlook, ShardId id) {
-  const Shard& shard = outlook.shards.all()[id];
+CopyCount CountCopies(const StatusInput& status_input, ShardId id) {
+  const Shard& shard = status_input.shards.all()[id];
   if (!shard.record.active) return {};
   const Placement& active = *shard.record.active;
   const Holdings& holdings = shard.holdings;
-  const bool fresh = outlook.shards.Serves(id);
-  const auto files = [&](const Holding& holding) { return Count(outlook, holding, active.Holders(), fresh); };
-  Copies log = Count(outlook, holdings.log(), active.members, fresh);
-  const auto lost = [&](const Process& member) { return outlook.absentees.without_log.contains(member.node); };
+  const bool fresh = status_input.shards.Serves(id);
+  const auto files = [&](const Holding& holding) { return Count(status_input, holding, active.Holders(), fresh); };
+  Copies log = Count(status_input, holdings.log(), active.members, fresh);
+  const auto lost = [&](const Process& member) { return status_input.absentees.without_log.contains(member.node); };
   log.newest_in_doubt |= std::erase_if(log.on, lost) > 0;
   return {.log = std::move(log),
-          .files = holdings.overstates_files() ? files(ByTheirOwnWord(outlook, holdings.files(), active.owner()))
+          .files = holdings.overstates_files() ? files(ByTheirOwnWord(status_input, holdings.files(), active.owner()))
                                                : files(holdings.files())};
 }
 
-bool FilesOutOfReach(const Outlook& outlook, ShardId id) {
-  const Shard& shard = outlook.shards.all()[id];
-  return shard.record.active && shard.holdings.has_files() && HoldersInReach(outlook, *shard.record.active).empty();
+bool FilesOutOfReach(const StatusInput& status_input, ShardId id) {
+  const Shard& shard = status_input.shards.all()[id];
+  return shard.record.active && shard.holdings.has_files() &&
+         HoldersInReach(status_input, *shard.record.active).empty();
 }
 
-bool FilesReadable(const Outlook& outlook, ShardId id) {
-  const Shard& shard = outlook.shards.all()[id];
+bool FilesReadable(const StatusInput& status_input, ShardId id) {
+  const Shard& shard = status_input.shards.all()[id];
   if (!shard.record.active || !shard.holdings.has_files()) return true;
   const Holding& files = shard.holdings.files();
-  std::vector<Process> holders = HoldersInReach(outlook, *shard.record.active);
-  std::erase_if(holders, [&](const Process& each) { return outlook.absentees.silent.contains(each.node); });
+  std::vector<Process> holders = HoldersInReach(status_input, *shard.record.active);
+  std::erase_if(holders, [&](const Process& each) { return status_input.absentees.silent.contains(each.node); });
   // The newest is on two keepers, so one that trails can get it unless two are missing.
   const auto missing = [&](const Process& keeper) { return !Names(holders, keeper.node); };
   const bool newest_in_reach = std::ranges::count_if(files.keepers, missing) < 2;
@@ -90,14 +92,14 @@ bool FilesReadable(const Outlook& outlook, ShardId id) {
   });
 }
 
-bool Commits(const Outlook& outlook, ShardId id, bool on_full_disks) {
-  if (!outlook.shards.Serves(id)) return false;
-  const Shard& shard = outlook.shards.all()[id];
+bool Commits(const StatusInput& status_input, ShardId id, bool on_full_disks) {
+  if (!status_input.shards.Serves(id)) return false;
+  const Shard& shard = status_input.shards.all()[id];
   const std::vector<Process>& members = shard.record.active->members;
   const auto votes = [&](size_t i) -> LogIndex {
-    if (!outlook.fleet.Runs(members[i]) || outlook.absentees.silent.contains(members[i].node)) return 0;
-    const Worker& worker = outlook.fleet.Of(members[i].node);
-    const Node& node = *outlook.roster.Find(members[i].node);
+    if (!status_input.model.Runs(members[i]) || status_input.absentees.silent.contains(members[i].node)) return 0;
+    const Worker& worker = status_input.model.Of(members[i].node);
+    const Node& node = *status_input.roster.Find(members[i].node);
     // Of a member other than the owner, a commit needs nothing but syncs.
     const bool syncs =
         i != 0 && node.report.load.vitals.log_syncs && node.record.address_fault.empty() && !shard.serving()->stalled;
@@ -106,13 +108,13 @@ bool Commits(const Outlook& outlook, ShardId id, bool on_full_disks) {
   return votes(0) != 0 && HeldTwice(members, votes) != 0;
 }
 
-bool MembersOutOfReach(const Outlook& outlook, ShardId id) {
-  const std::optional<Placement>& active = outlook.shards.all()[id].record.active;
+bool MembersOutOfReach(const StatusInput& status_input, ShardId id) {
+  const std::optional<Placement>& active = status_input.shards.all()[id].record.active;
   if (!active) return false;
-  const Worker& owner = outlook.fleet.Of(active->owner().node);
+  const Worker& owner = status_input.model.Of(active->owner().node);
   const auto cut_off = [&](const Process& member) { return !owner.Reaches(member.node); };
   const auto votes = [&](size_t i) -> LogIndex {
-    return outlook.fleet.Runs(active->members[i]) && !cut_off(active->members[i]) ? 1 : 0;
+    return status_input.model.Runs(active->members[i]) && !cut_off(active->members[i]) ? 1 : 0;
   };
   return std::ranges::any_of(active->members, cut_off) && HeldTwice(active->members, votes) == 0;
 }

@@ -5,7 +5,7 @@
 
 #include <vector>
 
-#include "control/status/outlook.h"
+#include "control/status/status_input.h"
 
 namespace tercet::control {
 
@@ -25,18 +25,18 @@ struct CopyCount {
 };
 
 // Whether this very process reports, can work and is not about to stop.
-bool Present(const Outlook& outlook, const Process& process);
+bool Present(const StatusInput& status_input, const Process& process);
 
 // A shard that does not serve is counted too, from its owner's last report. With none it has no copy.
-CopyCount CountCopies(const Outlook& outlook, ShardId id);
+CopyCount CountCopies(const StatusInput& status_input, ShardId id);
 
 // Whether it has deep files, and none of the nodes that are to hold them is up and reached by its owner.
-bool FilesOutOfReach(const Outlook& outlook, ShardId id);
-// Whether it has none, or one such node has them all and has not just failed a muster. Reads need that.
-bool FilesReadable(const Outlook& outlook, ShardId id);
+bool FilesOutOfReach(const StatusInput& status_input, ShardId id);
+// Whether it has none, or one such node has them all and has not just failed a liveness poll. Reads need that.
+bool FilesReadable(const StatusInput& status_input, ShardId id);
 // Whether its owner serves, and enough of its members are there and can sync.
-bool Commits(const Outlook& outlook, ShardId id, bool on_full_disks);
+bool Commits(const StatusInput& status_input, ShardId id, bool on_full_disks);
 // Whether broken links leave its owner too few members to commit.
-bool MembersOutOfReach(const Outlook& outlook, ShardId id);
+bool MembersOutOfReach(const StatusInput& status_input, ShardId id);
 
 }  // namespace tercet::control

@@ -30,11 +30,11 @@ std::vector<Holder> Outliers(std::vector<Holder> holders, uint32_t auth::Keyring
 
 }  // namespace
 
-std::vector<Trouble> KeyringTroubles(const Outlook& outlook) {
+std::vector<Trouble> KeyringTroubles(const StatusInput& status_input) {
   std::vector<Holder> holders;
-  for (const auto& [address, state] : outlook.watch.keyrings()) holders.push_back({"controller", address, state});
-  for (const auto& [id, node] : outlook.roster.nodes()) {
-    if (outlook.detector.SeemsDown(id)) continue;
+  for (const auto& [address, state] : status_input.watch.keyrings()) holders.push_back({"controller", address, state});
+  for (const auto& [id, node] : status_input.roster.nodes()) {
+    if (status_input.detector.SeemsDown(id)) continue;
     holders.push_back({"node", node.info().name, node.report.keyring, node.info().role != Role::kMerge});
   }
   std::erase_if(holders, [](const Holder& holder) { return holder.state.secret_check == 0; });

@@ -38,17 +38,17 @@ class ObjectWriter {
   std::string_view separator_ = "{\"";
 };
 
-void AppendRow(const Outlook& outlook, const NodeRow& row, std::string& out) {
+void AppendRow(const StatusInput& status_input, const NodeRow& row, std::string& out) {
   const Node& node = *row.node;
   const Node& live = *row.figures;
   const NodeLoad& load = row.load();
   const DeepLoad& deep = row.deep();
   const NodeInfo& info = node.info();
-  const Worker& worker = outlook.fleet.Of(node.id());
+  const Worker& worker = status_input.model.Of(node.id());
   const Duty holding = info.role == Role::kMerge ? Duty::kMerger : Duty::kBackup;
   std::vector<std::string> unreachable;
   unreachable.reserve(worker.unreachable.size());
-  for (const NodeId id : worker.unreachable) unreachable.push_back(outlook.roster.NameOf(id));
+  for (const NodeId id : worker.unreachable) unreachable.push_back(status_input.roster.NameOf(id));
 
   ObjectWriter object(out);
   object.Add("name", info.name);
@@ -61,9 +61,10 @@ void AppendRow(const Outlook& outlook, const NodeRow& row, std::string& out) {
   object.Add("newest_version", node.record.build.versions.newest);
   object.Add("reporting", worker.presence == Presence::kUp);
   object.Add("unreachable", unreachable);
-  const Diagnosis& diagnosis = outlook.slow_node_detector.Of(node.id());
-  const Ailment ailment = row.down() && !diagnosis.explains_silence ? Ailment::kNone : diagnosis.ailment;
-  object.Add("ailment", TextOf(ailment).name);
+  const Diagnosis& diagnosis = status_input.slow_node_detector.Of(node.id());
+  const HealthFault health_fault =
+      row.down() && !diagnosis.explains_silence ? HealthFault::kNone : diagnosis.health_fault;
+  object.Add("ailment", TextOf(health_fault).name);
   object.Add("relief", TextOf(row.down() ? Relief::kSound : diagnosis.relief).name);
   object.Add("client_wait_us", row.down() ? 0 : diagnosis.wait / 1us);
   object.Add("capacity", worker.stalled ? 0.0 : worker.capacity);
@@ -110,11 +111,11 @@ void AppendRow(const Outlook& outlook, const NodeRow& row, std::string& out) {
 
 }  // namespace
 
-std::vector<NodeRow> ListNodes(const Outlook& outlook, const ShardTally& tally) {
+std::vector<NodeRow> ListNodes(const StatusInput& status_input, const ShardTally& tally) {
   static const Node kNoFigures;
   std::vector<NodeRow> rows;
-  for (const auto& [id, node] : outlook.roster.nodes()) {
-    if (outlook.detector.SeemsDown(id)) {
+  for (const auto& [id, node] : status_input.roster.nodes()) {
+    if (status_input.detector.SeemsDown(id)) {
       rows.push_back({&node, &kNoFigures, "down"});
     } else if (node.record.draining) {
       rows.push_back({&node, &node, "draining"});
@@ -130,12 +131,12 @@ std::vector<NodeRow> ListNodes(const Outlook& outlook, const ShardTally& tally) 
   return rows;
 }
 
-void AppendJson(const Outlook& outlook, const std::vector<NodeRow>& rows, std::string& out) {
+void AppendJson(const StatusInput& status_input, const std::vector<NodeRow>& rows, std::string& out) {
   out.reserve(out.size() + rows.size() * kBytesOfRow);
   out += '[';
   for (const NodeRow& row : rows) {
     if (&row != rows.data()) out += ',';
-    AppendRow(outlook, row, out);
+    AppendRow(status_input, row, out);
   }
   out += ']';
 }

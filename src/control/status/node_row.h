@@ -4,8 +4,8 @@
 #include <string_view>
 #include <vector>
 
-#include "control/status/outlook.h"
 #include "control/status/shard_tally.h"
+#include "control/status/status_input.h"
 
 namespace tercet::control {
 
@@ -23,9 +23,9 @@ struct NodeRow {
 };
 
 // By role, and then by name.
-std::vector<NodeRow> ListNodes(const Outlook& outlook, const ShardTally& tally);
+std::vector<NodeRow> ListNodes(const StatusInput& status_input, const ShardTally& tally);
 
 // Appends the rows as a JSON array. It writes the text directly: a tree of 160,000 values would hold the leader up.
-void AppendJson(const Outlook& outlook, const std::vector<NodeRow>& rows, std::string& out);
+void AppendJson(const StatusInput& status_input, const std::vector<NodeRow>& rows, std::string& out);
 
 }  // namespace tercet::control

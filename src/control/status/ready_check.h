@@ -4,18 +4,18 @@
 #include <optional>
 
 #include "cluster/readiness.h"
-#include "control/status/outlook.h"
+#include "control/status/status_input.h"
 
 namespace tercet::control {
 
 // Tells each new process when it is ready, which is when whoever started it may stop the next node.
 //
-// A process is ready once it is present and the cluster is healthy, by a muster that began after it asked.
+// A process is ready once it is present and the cluster is healthy, by a liveness poll that began after it asked.
 //  - Its own copies are not enough. Its shards may have gone to other nodes, which are still copying.
 //  - The last reports are not enough. They can show the process that it replaces, or any other, a second after its end.
 class ReadyCheck {
  public:
-  ReadyCheck(Runtime& runtime, Muster& muster, Function<Outlook()> look);
+  ReadyCheck(Runtime& runtime, LivenessPoll& liveness_poll, Function<StatusInput()> look);
 
   void OnAsk(const Process& from, Responder<AskReady> respond);
   // To be called about ten times a second.
@@ -28,13 +28,13 @@ class ReadyCheck {
     Responder<AskReady> respond;
   };
 
-  void OnMuster(Instant began, const Absentees& absentees);
-  // Answers the questions that are due. Returns whether others lack only a muster.
-  bool Answer(const Outlook& outlook, std::optional<Instant> muster_began);
+  void OnLivenessPoll(Instant began, const Absentees& absentees);
+  // Answers the questions that are due. Returns whether others lack only a liveness poll.
+  bool Answer(const StatusInput& status_input, std::optional<Instant> liveness_poll_began);
 
   Runtime& runtime_;
-  Muster& muster_;
-  Function<Outlook()> look_;
+  LivenessPoll& liveness_poll_;
+  Function<StatusInput()> look_;
   std::map<NodeId, Question> questions_;
   Instant look_at_;
   bool mustering_ = false;

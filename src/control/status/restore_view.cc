@@ -9,8 +9,8 @@
 
 namespace tercet::control {
 
-RestoreView::RestoreView(const Outlook& outlook) {
-  for (const Shard& shard : outlook.shards.all()) {
+RestoreView::RestoreView(const StatusInput& status_input) {
+  for (const Shard& shard : status_input.shards.all()) {
     lease_lapsed_ |= shard.serving() != nullptr && shard.serving()->source_lease_lapsed;
     if (!shard.of_active || shard.of_active->report.closure == Closure::kNone) continue;
     ++counts_[shard.of_active->report.closure];

@@ -7,7 +7,7 @@ namespace tercet::control {
 // The shards that a restore or a switch of sites has closed to writes.
 class RestoreView {
  public:
-  explicit RestoreView(const Outlook& outlook);
+  explicit RestoreView(const StatusInput& status_input);
 
   std::optional<Trouble> Complaint() const;
   // Null if there are none.

@@ -15,30 +15,30 @@ namespace {
 constexpr size_t kMostHoldersNamed = 8;
 constexpr size_t kMostCausesNamed = 8;
 
-SalvageCost CostOf(const Outlook& outlook, const Shard& shard) {
-  if (!shard.record.active && !outlook.shards.blank_allowed()) return SalvageCost::kMayLoseWrites;
+SalvageCost CostOf(const StatusInput& status_input, const Shard& shard) {
+  if (!shard.record.active && !status_input.shards.blank_allowed()) return SalvageCost::kMayLoseWrites;
   if (shard.waiting_for().empty()) return SalvageCost::kWouldNotHelp;
   return shard.needs() == Waiver::kSilence ? SalvageCost::kLosesNothing : SalvageCost::kMayLoseWrites;
 }
 
 // A later owner's salvage lists a lost file of values with a size of zero, which these would look for for ever.
-std::vector<std::string> HoldersToUpgrade(const Outlook& outlook, const Shard& shard) {
+std::vector<std::string> HoldersToUpgrade(const StatusInput& status_input, const Shard& shard) {
   const auto runs_release_2 = [&](const Process& process) {
-    const Node* node = outlook.roster.Find(process.node);
-    return node != nullptr && outlook.fleet.Runs(process) && node->record.build.release == "0.2.0";
+    const Node* node = status_input.roster.Find(process.node);
+    return node != nullptr && status_input.model.Runs(process) && node->record.build.release == "0.2.0";
   };
   std::vector<std::string> names;
   if (!shard.record.active || shard.record.proposal || runs_release_2(shard.record.active->owner())) return names;
   for (const Process& holder : shard.record.active->Holders()) {
-    if (runs_release_2(holder)) names.push_back(outlook.roster.NameOf(holder.node));
+    if (runs_release_2(holder)) names.push_back(status_input.roster.NameOf(holder.node));
   }
   return names;
 }
 
-StuckShard Describe(const Outlook& outlook, ShardId id, std::string cause) {
-  const Shard& shard = outlook.shards.all()[id];
-  StuckShard stuck{id, std::move(cause), CostOf(outlook, shard)};
-  const std::vector<std::string> outdated = HoldersToUpgrade(outlook, shard);
+StuckShard Describe(const StatusInput& status_input, ShardId id, std::string cause) {
+  const Shard& shard = status_input.shards.all()[id];
+  StuckShard stuck{id, std::move(cause), CostOf(status_input, shard)};
+  const std::vector<std::string> outdated = HoldersToUpgrade(status_input, shard);
   if (stuck.cost != SalvageCost::kMayLoseWrites || outdated.empty()) return stuck;
   stuck.cause +=
       fmt::format(". Before a salvage can free it, upgrade {} from release 0.2.0", fmt::join(outdated, " and "));
@@ -79,11 +79,11 @@ std::string Heading(SalvageCost cost, size_t count, const SalvageOptions& option
 
 }  // namespace
 
-std::vector<StuckShard> StuckShards(const Outlook& outlook) {
+std::vector<StuckShard> StuckShards(const StatusInput& status_input) {
   std::vector<StuckShard> stuck;
-  for (ShardId id = 0; id < outlook.shards.all().size(); ++id) {
-    std::string cause = StuckOn(outlook, id);
-    if (!cause.empty()) stuck.push_back(Describe(outlook, id, std::move(cause)));
+  for (ShardId id = 0; id < status_input.shards.all().size(); ++id) {
+    std::string cause = StuckOn(status_input, id);
+    if (!cause.empty()) stuck.push_back(Describe(status_input, id, std::move(cause)));
   }
   std::ranges::stable_sort(stuck, {}, &StuckShard::cost);
   return stuck;
@@ -97,9 +97,10 @@ std::vector<ShardId> ShardsAt(SalvageCost cost, const std::vector<StuckShard>& s
   return ids;
 }
 
-LeaseWait LeaseWaitFor(const Outlook& outlook, const std::vector<StuckShard>& stuck) {
+LeaseWait LeaseWaitFor(const StatusInput& status_input, const std::vector<StuckShard>& stuck) {
   const std::vector<ShardId> ids = ShardsAt(SalvageCost::kMayLoseWrites, stuck);
-  return ids.empty() || !outlook.leases.InForce(outlook.version) ? LeaseWait{} : outlook.leases.WaitFor(ids);
+  return ids.empty() || !status_input.leases.InForce(status_input.version) ? LeaseWait{}
+                                                                           : status_input.leases.WaitFor(ids);
 }
 
 std::string DescribeLeaseWait(const LeaseWait& wait) {
@@ -127,7 +128,7 @@ std::string SummarizeCauses(const std::vector<StuckShard>& stuck) {
   return text;
 }
 
-std::string DescribeSalvage(const Outlook& outlook, const std::vector<StuckShard>& stuck,
+std::string DescribeSalvage(const StatusInput& status_input, const std::vector<StuckShard>& stuck,
                             const SalvageOptions& options) {
   if (stuck.empty()) return "No shard is stuck, so nothing was changed.";
   std::string text = options.dry_run ? "This is a dry run, so nothing was changed." : "";
@@ -137,12 +138,13 @@ std::string DescribeSalvage(const Outlook& outlook, const std::vector<StuckShard
       const auto count = static_cast<size_t>(std::ranges::count(stuck, shard.cost, &StuckShard::cost));
       text += (text.empty() ? "" : "\n\n") + Heading(shard.cost, count, options);
     }
-    text += fmt::format("\nshard {} (slots {}) is stuck on: {}.", shard.id, SlotsOf(outlook, shard.id), shard.cause);
+    text +=
+        fmt::format("\nshard {} (slots {}) is stuck on: {}.", shard.id, SlotsOf(status_input, shard.id), shard.cause);
     if (shard.cost == SalvageCost::kMayLoseWrites)
-      text += fmt::format(" It may lose {}.", AtStake(outlook.shards.all()[shard.id]));
+      text += fmt::format(" It may lose {}.", AtStake(status_input.shards.all()[shard.id]));
   }
   if (options.switched_off || (options.accept_loss && !options.dry_run)) return text;
-  if (const LeaseWait wait = LeaseWaitFor(outlook, stuck); !wait.holders.empty())
+  if (const LeaseWait wait = LeaseWaitFor(status_input, stuck); !wait.holders.empty())
     text += "\n\n" + DescribeLeaseWait(wait);
   return text;
 }

@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "control/status/outlook.h"
 #include "control/status/salvage_options.h"
+#include "control/status/status_input.h"
 
 namespace tercet::control {
 
@@ -24,16 +24,16 @@ struct StuckShard {
 };
 
 // The costliest come first.
-std::vector<StuckShard> StuckShards(const Outlook& outlook);
+std::vector<StuckShard> StuckShards(const StatusInput& status_input);
 std::vector<ShardId> ShardsAt(SalvageCost cost, const std::vector<StuckShard>& stuck);
 // What a salvage that accepts the loss of some of these would have to wait for.
-LeaseWait LeaseWaitFor(const Outlook& outlook, const std::vector<StuckShard>& stuck);
+LeaseWait LeaseWaitFor(const StatusInput& status_input, const std::vector<StuckShard>& stuck);
 // Requires: it is not over.
 std::string DescribeLeaseWait(const LeaseWait& wait);
 // A line for each of the first few causes, or nothing if no shard is stuck.
 std::string SummarizeCauses(const std::vector<StuckShard>& stuck);
 // What a salvage with these options does to each.
-std::string DescribeSalvage(const Outlook& outlook, const std::vector<StuckShard>& stuck,
+std::string DescribeSalvage(const StatusInput& status_input, const std::vector<StuckShard>& stuck,
                             const SalvageOptions& options);
 
 }  // namespace tercet::control

@@ -11,37 +11,37 @@ namespace tercet::control {
 namespace {
 
 // Whether the loss of one zone could leave no write node to own shards, or no way to hand their writes over.
-bool LeansOnOneZone(const Fleet& fleet) {
-  Rest nodes(fleet, NodeId{});
+bool LeansOnOneZone(const ClusterModel& model) {
+  Rest nodes(model, NodeId{});
   // The death of a lone merge node stops hand-offs wherever it lies, so that is no matter of zones.
   const std::vector<Process>& mergers = nodes.of_role[Role::kMerge];
   if (!SpanTwoZones(nodes.of_role[Role::kWrite]) || (mergers.size() != 1 && !SpanTwoZones(mergers))) return true;
-  return CountZones(nodes.holders) == 2 && std::ranges::any_of(nodes.holders, [&fleet](const Process& holder) {
-           return fleet.NeedsZoneBesides(holder, Duty::kBackup);
+  return CountZones(nodes.holders) == 2 && std::ranges::any_of(nodes.holders, [&model](const Process& holder) {
+           return model.NeedsZoneBesides(holder, Duty::kBackup);
          });
 }
 
 class Tallier {
  public:
-  explicit Tallier(const Outlook& outlook) : outlook_(outlook), fleet_(outlook.fleet) {
+  explicit Tallier(const StatusInput& status_input) : status_input_(status_input), model_(status_input.model) {
     std::set<MachineId> machines;
-    for (const Worker* backup : fleet_.Alive(Role::kBackup)) {
+    for (const Worker* backup : model_.Alive(Role::kBackup)) {
       if (!backup->draining && !backup->stalled) machines.insert(backup->process.machine);
     }
-    backups_possible_ = std::min(machines.size(), fleet_.backup_copies());
+    backups_possible_ = std::min(machines.size(), model_.backup_copies());
     TakeZones();
-    leans_on_one_zone_ = tally_.zones > 0 && LeansOnOneZone(fleet_);
+    leans_on_one_zone_ = tally_.zones > 0 && LeansOnOneZone(model_);
   }
 
   ShardTally Run() && {
     // A leader that found etcd empty has no shards until the nodes have told it of the cluster.
-    for (size_t id = outlook_.shards.all().size(); id < outlook_.shard_count; ++id) CountRisks({}, {});
-    for (ShardId id = 0; id < outlook_.shards.all().size(); ++id) {
-      const Shard& shard = outlook_.shards.all()[id];
-      if (outlook_.shards.ReadinessOf(id) == Readiness::kChanging) ++tally_.moving;
-      const CopyCount copies = CountCopies(outlook_, id);
+    for (size_t id = status_input_.shards.all().size(); id < status_input_.shard_count; ++id) CountRisks({}, {});
+    for (ShardId id = 0; id < status_input_.shards.all().size(); ++id) {
+      const Shard& shard = status_input_.shards.all()[id];
+      if (status_input_.shards.ReadinessOf(id) == Readiness::kChanging) ++tally_.moving;
+      const CopyCount copies = CountCopies(status_input_, id);
       CountRisks(shard.record, copies);
-      if (outlook_.shards.Serves(id)) CountCatchingUp(shard, copies);
+      if (status_input_.shards.Serves(id)) CountCatchingUp(shard, copies);
       if (!TakesRequests(id)) {
         if (TakesRequests(id, /*on_full_disks=*/true) && !shard.serving()->stalled) ++tally_.reads_only;
         continue;
@@ -55,7 +55,7 @@ class Tallier {
  private:
   // A machine whose nodes disagree may be in any zone that they name, so it adds none.
   void TakeZones() {
-    for (const auto& [id, node] : outlook_.roster.nodes()) {
+    for (const auto& [id, node] : status_input_.roster.nodes()) {
       const NodeInfo& info = node.info();
       for (const std::string& zone : {info.zone, node.record.site ? node.record.site->zone : ""}) {
         if (!zone.empty()) named_zones_[info.process.machine].insert(Likeness(zone));
@@ -77,9 +77,9 @@ class Tallier {
   }
 
   bool TakesRequests(ShardId id, bool on_full_disks = false) const {
-    const Shard& shard = outlook_.shards.all()[id];
-    return Commits(outlook_, id, on_full_disks) && shard.serving()->waiting_for.empty() &&
-           FilesReadable(outlook_, id) && !MembersOutOfReach(outlook_, id);
+    const Shard& shard = status_input_.shards.all()[id];
+    return Commits(status_input_, id, on_full_disks) && shard.serving()->waiting_for.empty() &&
+           FilesReadable(status_input_, id) && !MembersOutOfReach(status_input_, id);
   }
 
   void CountRisks(const ShardRecord& record, const CopyCount& copies) {
@@ -94,7 +94,7 @@ class Tallier {
     const auto fragile = [this](const Placement& placement) {
       std::vector<Process> parties = placement.members;
       if (const Process* witness = placement.witness()) parties.push_back(*witness);
-      std::erase_if(parties, [this](const Process& party) { return !Present(outlook_, party); });
+      std::erase_if(parties, [this](const Process& party) { return !Present(status_input_, party); });
       return CountZones(parties) < size_t{kFullLog};
     };
     return fragile(*record.active) || (record.proposal && fragile(record.proposal->next));
@@ -105,7 +105,7 @@ class Tallier {
     if (shard.serving()->replaying) ++tally_.catching_up[placement.owner().node];
     for (const Process& holder : placement.Holders()) {
       const bool near = Contains(copies.files.on, holder) || Contains(shard.holdings.files().trailing, holder);
-      if (!near && Present(outlook_, holder)) ++tally_.catching_up[holder.node];
+      if (!near && Present(status_input_, holder)) ++tally_.catching_up[holder.node];
     }
   }
 
@@ -115,8 +115,8 @@ class Tallier {
     // One that can't work stays listed only if no other node could take its place, and status names it as a trouble.
     // One that is awaited leaves the shard short of `enough` if another could.
     const auto excused = [this](const Process& holder) {
-      const Worker& node = fleet_.Of(holder.node);
-      return node.awaited() || (fleet_.Runs(holder) && node.stalled);
+      const Worker& node = model_.Of(holder.node);
+      return node.awaited() || (model_.Runs(holder) && node.stalled);
     };
     const auto has_files = [&](const Process& holder) { return Contains(copies.files.on, holder); };
     const std::vector<Process> holders = placement.Holders();
@@ -124,7 +124,7 @@ class Tallier {
         std::ranges::all_of(holders, [&](auto& holder) { return has_files(holder) || excused(holder); }) &&
         (report.files_copied || std::ranges::any_of(holders, excused));
     const bool enough = static_cast<size_t>(std::ranges::count_if(placement.backups, has_files)) >= backups_possible_ &&
-                        (fleet_.Alive(Role::kMerge).empty() || (!placement.mergers.empty() && has_files(holders[0])));
+                        (model_.Alive(Role::kMerge).empty() || (!placement.mergers.empty() && has_files(holders[0])));
     // Until there is a second machine for files, none is made, and the log has everything.
     const bool second =
         copies.files.OnTwoMachines() || (!shard.holdings.has_files() && !SecondMachineExists(copies.files.on));
@@ -132,13 +132,13 @@ class Tallier {
   }
 
   bool SecondMachineExists(const std::vector<Process>& used) const {
-    return std::ranges::any_of(fleet_.Alive(Role::kMerge), [&](const Worker* node) {
+    return std::ranges::any_of(model_.Alive(Role::kMerge), [&](const Worker* node) {
       return !node->draining && !node->stalled && !OnMachine(used, node->process.machine);
     });
   }
 
-  const Outlook& outlook_;
-  const Fleet& fleet_;
+  const StatusInput& status_input_;
+  const ClusterModel& model_;
   size_t backups_possible_ = 0;
   std::map<MachineId, std::set<std::string>> named_zones_;
   std::set<std::string> disputed_;
@@ -148,6 +148,6 @@ class Tallier {
 
 }  // namespace
 
-ShardTally TallyShards(const Outlook& outlook) { return Tallier(outlook).Run(); }
+ShardTally TallyShards(const StatusInput& status_input) { return Tallier(status_input).Run(); }
 
 }  // namespace tercet::control

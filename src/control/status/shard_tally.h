@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "control/status/outlook.h"
+#include "control/status/status_input.h"
 
 namespace tercet::control {
 
@@ -18,6 +18,6 @@ struct ShardTally {
   std::map<NodeId, size_t> catching_up;  // How many shards each node has yet to replay or copy.
 };
 
-ShardTally TallyShards(const Outlook& outlook);
+ShardTally TallyShards(const StatusInput& status_input);
 
 }  // namespace tercet::control

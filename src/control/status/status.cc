@@ -47,24 +47,24 @@ Json ToJson(const std::vector<Trouble>& troubles) {
 // All of the status but its list of nodes.
 class Summary {
  public:
-  Summary(const Outlook& outlook, const ShardTally& tally, const std::vector<NodeRow>& rows)
-      : outlook_(outlook), tally_(tally), rows_(rows) {}
+  Summary(const StatusInput& status_input, const ShardTally& tally, const std::vector<NodeRow>& rows)
+      : status_input_(status_input), tally_(tally), rows_(rows) {}
 
   Json Build(bool with_tags) const {
     Json stuck = Stuck();
-    const Bottleneck bottleneck = FindBottleneck(outlook_);
-    const std::vector<Trouble> troubles = ListTroubles(outlook_);
-    const std::vector<std::string> reasons = WhyNotHealthy(outlook_, tally_, rows_);
+    const Bottleneck bottleneck = FindBottleneck(status_input_);
+    const std::vector<Trouble> troubles = ListTroubles(status_input_);
+    const std::vector<std::string> reasons = WhyNotHealthy(status_input_, tally_, rows_);
     Json status = {{"healthy", reasons.empty()},
                    {"not_healthy_because", reasons},
                    {"degraded", !troubles.empty() && troubles.front().gravity != Trouble::Gravity::kPast},
-                   {"cluster_id", fmt::format("{:016x}", outlook_.cluster_id)},
-                   {"version", outlook_.version},
-                   {"attainable_version", outlook_.attainable_version},
-                   {"waiting_for", outlook_.waiting_for},
+                   {"cluster_id", fmt::format("{:016x}", status_input_.cluster_id)},
+                   {"version", status_input_.version},
+                   {"attainable_version", status_input_.attainable_version},
+                   {"waiting_for", status_input_.waiting_for},
                    {"zones", tally_.zones},
                    {"shards",
-                    {{"total", outlook_.shard_count},
+                    {{"total", status_input_.shard_count},
                      {"serving", tally_.serving},
                      {"reads_only", tally_.reads_only},
                      {"fully_copied", tally_.fully_copied},
@@ -77,11 +77,11 @@ class Summary {
     status["bottleneck"] = bottleneck.words;
     status["add_role"] = bottleneck.add ? Json(RoleName(*bottleneck.add)) : Json();
     status["troubles"] = ToJson(troubles);
-    status["machines_on_one_kernel"] = outlook_.machines.OnOneKernel();
+    status["machines_on_one_kernel"] = status_input_.machines.OnOneKernel();
     status["controllers"] = Controllers();
     status["gateways"] = ListGateways(rows_);
-    status["archive"] = ArchiveJson(outlook_.archive);
-    status["restore"] = RestoreView(outlook_).ToJson();
+    status["archive"] = ArchiveJson(status_input_.archive);
+    status["restore"] = RestoreView(status_input_).ToJson();
     status["stuck_shards"] = std::move(stuck);
     status["copies"] = Copies();
     status["hottest_shards"] = HottestShards();
@@ -128,7 +128,7 @@ class Summary {
 
   Json Controllers() const {
     Json list = Json::array();
-    for (const auto& [address, build] : outlook_.watch.builds()) {
+    for (const auto& [address, build] : status_input_.watch.builds()) {
       list.push_back({{"address", address}, {"release", build.release}, {"newest_version", build.versions.newest}});
     }
     return list;
@@ -136,9 +136,9 @@ class Summary {
 
   Json Stuck() const {
     Json list = Json::array();
-    for (const StuckShard& shard : StuckShards(outlook_)) {
+    for (const StuckShard& shard : StuckShards(status_input_)) {
       list.push_back({{"shard", shard.id},
-                      {"slots", SlotsOf(outlook_, shard.id)},
+                      {"slots", SlotsOf(status_input_, shard.id)},
                       {"waiting_for", shard.cause},
                       {"may_lose_writes", shard.cost == SalvageCost::kMayLoseWrites}});
     }
@@ -165,19 +165,19 @@ class Summary {
   }
 
   Json HottestShards() const {
-    const std::vector<Shard>& shards = outlook_.shards.all();
+    const std::vector<Shard>& shards = status_input_.shards.all();
     std::vector<std::pair<double, ShardId>> ranked;
     for (ShardId id = 0; id < shards.size(); ++id) {
       const double rate = shards[id].writes.rate() + shards[id].reads.rate();
-      if (rate >= 1 && outlook_.shards.Serves(id)) ranked.emplace_back(-rate, id);
+      if (rate >= 1 && status_input_.shards.Serves(id)) ranked.emplace_back(-rate, id);
     }
     std::ranges::sort(ranked);
     ranked.resize(std::min(ranked.size(), kHottestListed));
     Json list = Json::array();
     for (const auto& [rate, id] : ranked) {
       list.push_back({{"shard", id},
-                      {"slots", SlotsOf(outlook_, id)},
-                      {"owner", outlook_.roster.NameOf(shards[id].record.active->owner().node)},
+                      {"slots", SlotsOf(status_input_, id)},
+                      {"owner", status_input_.roster.NameOf(shards[id].record.active->owner().node)},
                       {"writes_per_second", shards[id].writes.whole_rate()},
                       {"reads_per_second", shards[id].reads.whole_rate()}});
     }
@@ -185,10 +185,10 @@ class Summary {
   }
 
   std::string OwnerOf(std::string_view tag) const {
-    const std::vector<Shard>& shards = outlook_.shards.all();
+    const std::vector<Shard>& shards = status_input_.shards.all();
     if (shards.empty()) return {};
     const auto& active = shards[ShardOf(SlotOf(tag), shards.size())].record.active;
-    return active ? std::string(outlook_.roster.NameOf(active->owner().node)) : "";
+    return active ? std::string(status_input_.roster.NameOf(active->owner().node)) : "";
   }
 
   Json HottestTags() const {
@@ -222,32 +222,32 @@ class Summary {
     return list;
   }
 
-  const Outlook& outlook_;
+  const StatusInput& status_input_;
   const ShardTally& tally_;
   const std::vector<NodeRow>& rows_;
 };
 
 }  // namespace
 
-std::string RenderStatus(const Outlook& outlook, Format format) {
-  const ShardTally tally = TallyShards(outlook);
+std::string RenderStatus(const StatusInput& status_input, Format format) {
+  const ShardTally tally = TallyShards(status_input);
   if (format == Format::kHealth) {
-    const size_t idle = outlook.acting ? outlook.shard_count - tally.serving : 0;
+    const size_t idle = status_input.acting ? status_input.shard_count - tally.serving : 0;
     const std::string but = tally.reads_only > 0 ? fmt::format(", though {} take reads", tally.reads_only) : "";
     // Where there is no second machine for files, one copy is all that a shard can have.
     const size_t exposed = std::min(tally.single_copy, tally.serving - tally.fully_copied);
-    return (idle > 0 ? fmt::format("{} of {} shards do not serve{}.\n", idle, outlook.shard_count, but) : "") +
+    return (idle > 0 ? fmt::format("{} of {} shards do not serve{}.\n", idle, status_input.shard_count, but) : "") +
            (exposed > 0 ? fmt::format("{} shards are down to one copy.\n", exposed) : "") +
-           RenderHealth(ListTroubles(outlook));
+           RenderHealth(ListTroubles(status_input));
   }
-  const std::vector<NodeRow> rows = ListNodes(outlook, tally);
-  const Json summary = Summary(outlook, tally, rows).Build(format == Format::kOperatorJson);
+  const std::vector<NodeRow> rows = ListNodes(status_input, tally);
+  const Json summary = Summary(status_input, tally, rows).Build(format == Format::kOperatorJson);
   if (format == Format::kMetrics) return RenderGauges(summary, rows);
   // Tags and names are any bytes.
   std::string text = summary.dump(-1, ' ', false, Json::error_handler_t::replace);
   text.back() = ',';
   text += "\"nodes\":";
-  AppendJson(outlook, rows, text);
+  AppendJson(status_input, rows, text);
   text += '}';
   return text;
 }

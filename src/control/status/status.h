@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "control/status/outlook.h"
+#include "control/status/status_input.h"
 
 namespace tercet::control {
 
@@ -14,6 +14,6 @@ enum class Format : uint8_t {
 };
 
 // The state of the cluster. docs/monitoring.md lists the fields.
-std::string RenderStatus(const Outlook& outlook, Format format);
+std::string RenderStatus(const StatusInput& status_input, Format format);
 
 }  // namespace tercet::control

@@ -14,9 +14,9 @@ constexpr Duration kLongestLife = 400ms;
 const std::string& StatusCache::Get(Format format) {
   Rendered& rendered = rendered_[static_cast<size_t>(format)];
   if (runtime_.Now() >= rendered.stale_at) {
-    const Outlook outlook = look_();
-    rendered.text = RenderStatus(outlook, format);
-    const Duration life = kLifePerNode * static_cast<int64_t>(outlook.roster.nodes().size());
+    const StatusInput status_input = look_();
+    rendered.text = RenderStatus(status_input, format);
+    const Duration life = kLifePerNode * static_cast<int64_t>(status_input.roster.nodes().size());
     rendered.stale_at = runtime_.Now() + std::min(life, kLongestLife);
   }
   return rendered.text;
@@ -24,20 +24,21 @@ const std::string& StatusCache::Get(Format format) {
 
 void StatusCache::GetMustered(Format format, Callback<const std::string&> done) {
   if (runtime_.Now() < rendered_[static_cast<size_t>(format)].stale_at) return done(Get(format));
-  muster_.Call([this, format, done = std::move(done)](const Absentees& absentees) mutable {
+  liveness_poll_.Call([this, format, done = std::move(done)](const Absentees& absentees) mutable {
     if (absentees.empty()) return done(Get(format));
     done(RenderStatus(LookWithout(absentees), format));
   });
 }
 
-void StatusCache::LookMustered(Callback<const Outlook&> done) {
-  muster_.Call([this, done = std::move(done)](const Absentees& absentees) mutable { done(LookWithout(absentees)); });
+void StatusCache::LookMustered(Callback<const StatusInput&> done) {
+  liveness_poll_.Call(
+      [this, done = std::move(done)](const Absentees& absentees) mutable { done(LookWithout(absentees)); });
 }
 
-Outlook StatusCache::LookWithout(const Absentees& absentees) {
-  Outlook outlook = look_();
-  outlook.absentees = absentees;
-  return outlook;
+StatusInput StatusCache::LookWithout(const Absentees& absentees) {
+  StatusInput status_input = look_();
+  status_input.absentees = absentees;
+  return status_input;
 }
 
 }  // namespace tercet::control

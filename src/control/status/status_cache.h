@@ -10,13 +10,13 @@ namespace tercet::control {
 // Gives a large cluster's recent status again, so that watchers can't keep the leader busy.
 class StatusCache {
  public:
-  StatusCache(Runtime& runtime, Muster& muster, Function<Outlook()> look)
-      : runtime_(runtime), muster_(muster), look_(std::move(look)) {}
+  StatusCache(Runtime& runtime, LivenessPoll& liveness_poll, Function<StatusInput()> look)
+      : runtime_(runtime), liveness_poll_(liveness_poll), look_(std::move(look)) {}
 
   const std::string& Get(Format format);
-  // These two hold a muster first.
+  // These two hold a liveness poll first.
   void GetMustered(Format format, Callback<const std::string&> done);
-  void LookMustered(Callback<const Outlook&> done);
+  void LookMustered(Callback<const StatusInput&> done);
 
  private:
   struct Rendered {
@@ -24,11 +24,11 @@ class StatusCache {
     Instant stale_at;
   };
 
-  Outlook LookWithout(const Absentees& absentees);
+  StatusInput LookWithout(const Absentees& absentees);
 
   Runtime& runtime_;
-  Muster& muster_;
-  Function<Outlook()> look_;
+  LivenessPoll& liveness_poll_;
+  Function<StatusInput()> look_;
   std::array<Rendered, 4> rendered_;
 };
 

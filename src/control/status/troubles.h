@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "control/nodes/control_watch.h"
-#include "control/status/outlook.h"
+#include "control/status/status_input.h"
 
 namespace tercet::control {
 
@@ -25,7 +25,7 @@ struct Trouble {
 };
 
 // The gravest first.
-std::vector<Trouble> ListTroubles(const Outlook& outlook);
+std::vector<Trouble> ListTroubles(const StatusInput& status_input);
 // Those that any controller knows of.
 std::vector<Trouble> ListTroubles(const ControlWatch& watch);
 
@@ -33,6 +33,6 @@ std::vector<Trouble> ListTroubles(const ControlWatch& watch);
 std::string RenderHealth(const std::vector<Trouble>& troubles);
 
 // Whether the node can't work, and writes depend on it: it still owns or merges, or files have no second machine.
-bool Blocks(const Outlook& outlook, const Node& node);
+bool Blocks(const StatusInput& status_input, const Node& node);
 
 }  // namespace tercet::control

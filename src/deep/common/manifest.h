@@ -38,12 +38,12 @@ struct Descent {
 };
 
 // The time of day had reached `wall` when the shard's measured time was `measured`.
-struct TimeMark {
+struct ClockSample {
   UnixMs wall = 0;
   UnixMs measured = 0;
   UnixMs due = 0;  // The measured time until which keys that had expired by then keep their versions, unless zero.
 
-  friend bool operator==(const TimeMark&, const TimeMark&) = default;
+  friend bool operator==(const ClockSample&, const ClockSample&) = default;
 };
 
 // The deep levels of one shard. Only a committed record of the shard's log changes it.
@@ -65,7 +65,7 @@ struct Manifest {
   uint64_t kept_upto = 0;
   UnixMs wall = 0;
   UnixMs forgotten = 0;
-  std::vector<TimeMark> marks;  // Oldest first. By them the next owner knows how long ago keys expired.
+  std::vector<ClockSample> marks;  // Oldest first. By them the next owner knows how long ago keys expired.
   Restoration restoration;
   LogIndex handed_over = 0;  // The end of the last run that was added, which merges may have left nothing of.
   Erasure erasure;

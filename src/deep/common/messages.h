@@ -30,11 +30,11 @@ struct Publish {
   uint64_t verify_from = 0;       // A version of the manifest. Each time that it rises, the holder verifies its copy.
 };
 
-struct TreeMark {
+struct TreeVersion {
   uint64_t version = 0;
   LogIndex covered = 0;
 
-  friend bool operator==(const TreeMark&, const TreeMark&) = default;
+  friend bool operator==(const TreeVersion&, const TreeVersion&) = default;
 };
 
 // Holder to manifest owner, after each Publish and whenever `whole` or a flag changes.
@@ -45,7 +45,7 @@ struct HolderState {
   Epoch epoch;
   uint64_t sequence = 0;  // Rises with each report, so that a late one is ignored.
   uint64_t seen_version = 0;
-  std::optional<TreeMark> whole;  // Its newest tree, unless that is damaged.
+  std::optional<TreeVersion> whole;  // Its newest tree, unless that is damaged.
   uint64_t missing_bytes = 0;
   bool stuck = false;        // Every source has failed to give one of the manifest's files.
   bool unverified = false;   // It has yet to make sure of its copy, so no other may go. See audit.h.

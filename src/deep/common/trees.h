@@ -12,7 +12,7 @@ namespace tercet::deep {
 
 // A committed manifest with all its runs open. Immutable, so workers may share it.
 struct Tree {
-  TreeMark mark;
+  TreeVersion mark;
   Runs runs;
   ShardTime time;
   LogIndex readable_from = 0;  // As in Manifest.

@@ -5,7 +5,7 @@
 namespace tercet::deep {
 
 EarlyDeletions::EarlyDeletions(HolderParts& parts, ShardId shard, RunInfo info, Task on_update)
-    : parts_(parts), shard_(shard), info_(std::move(info)), shadows_(parts.runtime, std::move(on_update)) {}
+    : parts_(parts), shard_(shard), info_(std::move(info)), garbage_estimator_(parts.runtime, std::move(on_update)) {}
 
 EarlyDeletions::~EarlyDeletions() { parts_.room.Book(shard_, DiskRoom::Use::kDeletions, 0, 0); }
 
@@ -22,11 +22,11 @@ void EarlyDeletions::AddWantsTo(std::map<FileId, Puller::Want>& wants, NodeId ow
 void EarlyDeletions::AddPlanTo(std::vector<MergePlan>& plans, ShardShape shape, Runs runs) {
   if (!run_) return;
   runs.insert(runs.begin(), run_);
-  shadows_.Follow(runs);
+  garbage_estimator_.Follow(runs);
   for (size_t i = 0; i < shape.runs.size(); ++i) {
     const RunInfo& run = shape.runs[i];
     const double expired = static_cast<double>(run.ExpiredBytes(info_.wall)) / static_cast<double>(run.LiveBytes());
-    shape.shadowed[i] = 1 - (1 - shadows_.ShareOf(run)) * (1 - expired);
+    shape.shadowed[i] = 1 - (1 - garbage_estimator_.ShareOf(run)) * (1 - expired);
   }
   AddEarlyDeletion(shape, plans);
 }

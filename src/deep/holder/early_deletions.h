@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "deep/holder/holder_parts.h"
-#include "deep/merge/shadows.h"
+#include "deep/merge/garbage_estimator.h"
 
 namespace tercet::deep {
 
@@ -31,7 +31,7 @@ class EarlyDeletions {
   const RunInfo info_;
   std::shared_ptr<const Run> run_;
   bool pulls_ = false;
-  Shadows shadows_;
+  GarbageEstimator garbage_estimator_;
 };
 
 }  // namespace tercet::deep

@@ -225,7 +225,7 @@ class Holder::Impl {
   deep::DiskRoom room_;
   deep::Puller puller_;
   deep::MergePool merges_;
-  deep::Intake intake_;
+  deep::HandOffThrottle intake_;
   deep::RemoteReader remote_;
   deep::ReadServer reads_;
   deep::SavedManifests saved_;
@@ -280,8 +280,8 @@ void Holder::Recall(ShardId shard, bool whole, Callback<std::optional<Manifest>>
   if (mirror == nullptr) return done(std::nullopt);
   std::optional<Manifest> last = whole ? LastWholeManifest(shard) : LastManifest(shard);
   if (last && mirror->manifest() != nullptr) last->restoration = mirror->manifest()->restoration;
-  // Remnants are of another history.
-  if (mirror->has_remnants() || (whole && !last && mirror->manifest() != nullptr)) return done(std::move(last));
+  // Orphan files are of another history.
+  if (mirror->has_orphan_files() || (whole && !last && mirror->manifest() != nullptr)) return done(std::move(last));
   impl_->Recollect(shard, std::move(last), std::move(done));
 }
 

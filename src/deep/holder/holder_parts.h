@@ -7,7 +7,7 @@
 #include "cluster/report.h"
 #include "deep/copy/puller.h"
 #include "deep/holder/saved_manifests.h"
-#include "deep/merge/intake.h"
+#include "deep/merge/hand_off_throttle.h"
 #include "deep/merge/merge_pool.h"
 #include "deep/read/remote_reader.h"
 #include "deep/scrub/scrubber.h"
@@ -24,7 +24,7 @@ struct HolderParts {
   DiskRoom& room;
   Puller& puller;
   MergePool& merges;
-  Intake& intake;
+  HandOffThrottle& intake;
   RemoteReader& remote;
   SavedManifests& saved;
   Scrubber& auditor;

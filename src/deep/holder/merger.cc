@@ -40,7 +40,7 @@ Merger::Merger(HolderParts& parts, ShardId shard, const Manifest& committed, con
       trees_(trees),
       on_change_(std::move(on_change)),
       proposer_(parts, shard, committed),
-      shadows_(parts.runtime, [this] { on_change_(); }),
+      garbage_estimator_(parts.runtime, [this] { on_change_(); }),
       admitted_at_(parts.runtime.Now()) {}
 
 Merger::~Merger() {
@@ -148,7 +148,7 @@ void Merger::DropOffer() {
 bool Merger::AnyHolderFull() const {
   return std::ranges::any_of(proposer_.placement().Holders(), [this](const Process& holder) {
     const NodeInfo* node = parts_.map.Find(holder.node);
-    return node != nullptr && node->up && node->ailment == Ailment::kFullDisk;
+    return node != nullptr && node->up && node->health_fault == HealthFault::kFullDisk;
   });
 }
 
@@ -216,12 +216,12 @@ void Merger::Replan() {
   shape.settle_after = 2 * parts_.settings.hand_off_after;
   runs_here_ = 0;
   const bool whole = trees_.sound() && trees_.newest()->mark.version == committed_.version;
-  if (whole) shadows_.Follow(trees_.newest()->runs);
+  if (whole) garbage_estimator_.Follow(trees_.newest()->runs);
   for (const RunInfo& run : shape.runs) {
     const bool here =
         !committed_.restoration.IsOld(run) && (trees_.Held(run) || AllSound(*parts_.store, shard_, run.Files()));
     runs_here_ += here ? 1 : 0;
-    shape.shadowed.push_back(shadows_.ShareOf(run));
+    shape.shadowed.push_back(garbage_estimator_.ShareOf(run));
     shape.free.push_back(here && !InUse(run.table.id));
   }
   // Only once all of the shard's files are here can its garbage be merged away.

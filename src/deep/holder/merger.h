@@ -8,7 +8,7 @@
 #include "deep/common/trees.h"
 #include "deep/holder/early_deletions.h"
 #include "deep/holder/proposer.h"
-#include "deep/merge/shadows.h"
+#include "deep/merge/garbage_estimator.h"
 
 namespace tercet::deep {
 
@@ -32,7 +32,7 @@ class Merger final : private MergePool::Client {
   void AddWantsTo(std::map<FileId, Puller::Want>& wants) const;
   void AddFilesTo(std::vector<FileInfo>& files) const;
   uint64_t debt_bytes() const;
-  uint64_t sample_bytes() const { return shadows_.memory_bytes(); }
+  uint64_t sample_bytes() const { return garbage_estimator_.memory_bytes(); }
   bool holding_back() const;
   bool lacks_room() const { return offer_ && lacks_room_; }  // For the offer.
   // Whether it may have a message to repeat.
@@ -65,7 +65,7 @@ class Merger final : private MergePool::Client {
   const Trees& trees_;
   Task on_change_;
   Proposer proposer_;
-  Shadows shadows_;
+  GarbageEstimator garbage_estimator_;
   std::optional<RunInfo> offer_;
   std::optional<NodeId> lender_;  // As in that Offer.
   bool admitted_ = false;         // The offer's files are being pulled, or are here.

@@ -50,10 +50,10 @@ Mirror::Mirror(HolderParts& parts, ShardId shard)
       trees_(*parts.store, shard),
       missing_files_(*parts.store, shard),
       audit_(*parts.store, parts.auditor, shard, [this] { Refresh(); }),
-      remnants_(parts, shard, [this] { Save(); }),
+      orphan_files_(parts, shard, [this] { Save(); }),
       sweeper_(*parts.store, shard,
                [this](FileId id) {
-                 if (!unlisted_.contains(id) && !remnants_.Take(id)) parts_.store->Discard(shard_, id);
+                 if (!unlisted_.contains(id) && !orphan_files_.Take(id)) parts_.store->Discard(shard_, id);
                }),
       reporter_(parts.runtime, parts.peers),
       reconcile_(parts.runtime, [this] { Reconcile(); }) {}
@@ -116,7 +116,7 @@ void Mirror::BeginEpoch(const Placement& placement, const Manifest& manifest) {
                                                        manifest_.version, manifest.version));
     GiveUpLastTree();
     merger_.reset();
-    remnants_.Note(manifest_);
+    orphan_files_.Note(manifest_);
   }
   if (!manifest.descent().Includes(manifest_.version)) merger_.reset();
   if (manifest.version > manifest_.version + 1) caught_up_ = false;
@@ -145,9 +145,9 @@ void Mirror::NoteSalvage(const Descent& descent, LogIndex kept_log, uint64_t sta
   const bool kept = descent.Includes(manifest_.version) && manifest_.version < descent.since;
   // `kept_log` does not say where an earlier salvage cut the log.
   const bool by_last = kept && manifest_.version >= descent.kept_from;
-  remnants_.Note(manifest_, by_last || (!has_manifest_ && descent.kept_from == 0) ? kept_log : 0, stamp);
+  orphan_files_.Note(manifest_, by_last || (!has_manifest_ && descent.kept_from == 0) ? kept_log : 0, stamp);
   sweeper_.Doubt();
-  if (kept) remnants_.Forget(manifest_);
+  if (kept) orphan_files_.Forget(manifest_);
   if (!descent.Includes(trees_.whole_version().value_or(manifest_.version))) GiveUpLastTree();
   missing_files_.Reset();
 }
@@ -155,7 +155,7 @@ void Mirror::NoteSalvage(const Descent& descent, LogIndex kept_log, uint64_t sta
 void Mirror::SetManifest(Manifest manifest) {
   NoteSalvage(manifest.descent(), manifest.kept_log, manifest.Stamp());
   manifest_ = std::move(manifest);
-  remnants_.Forget(manifest_);
+  orphan_files_.Forget(manifest_);
   audit_.OnManifest(*duties_, manifest_);
   has_manifest_ = true;
   Save();
@@ -163,7 +163,7 @@ void Mirror::SetManifest(Manifest manifest) {
 }
 
 void Mirror::Save() {
-  if (remnants_.pending()) return;
+  if (orphan_files_.pending()) return;
   if (!has_manifest_) return parts_.saved.Set(shard_, std::nullopt);
   SavedManifest saved{manifest_epoch_, manifest_};
   saved.was_whole = trees_.whole_version() == manifest_.version;
@@ -205,15 +205,15 @@ void Mirror::Tick() {
     Refresh();
   }
   if (merger_) merger_->Tick();
-  remnants_.Advance();
+  orphan_files_.Advance();
   reporter_.Tick();
   AskForRelease();
   NoteIfRestless();
 }
 
 void Mirror::NoteIfRestless() {
-  const bool restless = reporter_.unheard() || trees_.has_replaced() || !lingering_.empty() || remnants_.pending() ||
-                        (merger_ && merger_->restless());
+  const bool restless = reporter_.unheard() || trees_.has_replaced() || !lingering_.empty() ||
+                        orphan_files_.pending() || (merger_ && merger_->restless());
   if (restless) parts_.restless.insert(shard_);
 }
 
@@ -407,8 +407,8 @@ void Mirror::DeleteUnneeded() {
   Sweeper::Needs needs{.files = lingering_, .merging = parts_.merges.Writing(shard_)};
   for (const RunInfo& run : manifest_.runs) needs.runs.push_back(&run);
   trees_.AddRunsTo(needs.runs);
-  // A salvage may have to start from what is saved. But remnants must have gone before anything new is.
-  if (has_manifest_ && !remnants_.pending()) parts_.saved.AddRunsTo(shard_, needs.runs);
+  // A salvage may have to start from what is saved. But orphan files must have gone before anything new is.
+  if (has_manifest_ && !orphan_files_.pending()) parts_.saved.AddRunsTo(shard_, needs.runs);
   for (const FileInfo& file : UncommittedFiles()) needs.files.insert(file.id);
   parts_.puller.AddFilesTo(shard_, needs.files);
   sweeper_.Sweep(std::move(needs));

@@ -7,7 +7,7 @@
 #include "deep/common/trees.h"
 #include "deep/holder/merger.h"
 #include "deep/holder/missing_files.h"
-#include "deep/holder/remnants.h"
+#include "deep/holder/orphan_files.h"
 #include "deep/holder/staging.h"
 #include "deep/holder/state_reporter.h"
 #include "deep/holder/sweeper.h"
@@ -46,9 +46,9 @@ class Mirror {
   bool verified() const { return duties_ && !audit_.pending() && trees_.sound(); }
   bool stuck() const { return !duties_ || stuck_; }
   bool refuses_missing() const { return refuses_missing_; }
-  bool has_remnants() const { return remnants_.pending(); }
+  bool has_orphan_files() const { return orphan_files_.pending(); }
   Epoch manifest_epoch() const { return manifest_epoch_; }
-  bool kept() const { return has_manifest_ || restored_ || sweeper_.has_files() || remnants_.pending(); }
+  bool kept() const { return has_manifest_ || restored_ || sweeper_.has_files() || orphan_files_.pending(); }
 
  private:
   void BeginEpoch(const Placement& placement, const Manifest& manifest);
@@ -96,7 +96,7 @@ class Mirror {
   bool refuses_hand_off_ = false;  // For lack of room.
   bool refuses_merges_ = false;
   bool refuses_missing_ = false;
-  Remnants remnants_;
+  OrphanFiles orphan_files_;
   std::unique_ptr<Merger> merger_;
   // Staged in the last epoch and likely to be staged again. Keeping them a moment only saves a copy.
   std::set<FileId> lingering_;

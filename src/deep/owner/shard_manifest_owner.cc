@@ -204,7 +204,7 @@ std::vector<Process> ShardManifestOwner::Successors() const {
   for (const Process& holder : holders) {
     if (Contains(whole, holder) && publisher_.Verified(holder, verify_from_)) {
       sound.push_back(holder);
-    } else if (const NodeInfo* info = parts_.map.Find(holder.node); info == nullptr || !Disables(info->ailment)) {
+    } else if (const NodeInfo* info = parts_.map.Find(holder.node); info == nullptr || !Disables(info->health_fault)) {
       return {};
     }
   }

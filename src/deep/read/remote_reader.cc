@@ -156,7 +156,7 @@ std::optional<NodeId> RemoteReader::Choose(const Pending& read, Instant now) {
       if (queued && now - read.asked_at < kLateFactor * target.pace.usual_answer_time()) return;
       penalty += target.pace.HasRoom(now) ? kSlow : kSlowAndFull;
     }
-    if (const NodeInfo* info = map_.Find(node); info != nullptr && DelaysReads(info->ailment)) penalty += kAiling;
+    if (const NodeInfo* info = map_.Find(node); info != nullptr && DelaysReads(info->health_fault)) penalty += kAiling;
     if (peers_.Suspected(node)) penalty += kSuspected;
     if (best && best_penalty <= penalty) return;
     best = node;

@@ -5,7 +5,7 @@
 
 #include "cluster/cluster_map.h"
 #include "log/wal/log_store.h"
-#include "log/wal/synced_mark.h"
+#include "log/wal/sync_watermark.h"
 
 namespace tercet {
 
@@ -87,18 +87,18 @@ struct LogFrame {
 struct SealReply {
   Epoch promised;  // If it is later than the proposal, the seal was refused.
   ShardMemory memory;
-  bool vouches = false;  // Its disk has been the named member's all along, as far as it can tell.
-  bool fresh = false;    // It is still the very process that the placement names.
+  bool same_disk = false;     // Its disk has been the named member's all along, as far as it can tell.
+  bool same_process = false;  // It is still the very process that the placement names.
   // It is the epoch's owner, and has never taken it for opened. So nobody has made the epoch active.
   bool never_opened = false;
   LogIndex commit = 0;
   EpochHolding holding;
   std::vector<Extent> extents;  // Only for a salvage.
-  bool finished = false;        // The named process stopped in order, and its log is as it left it.
+  bool clean_shutdown = false;  // The named process stopped in order, and its log is as it left it.
   // Where that process's log ends on this disk, if the node has restarted since and lists it. Otherwise zero.
   LogPosition ended = 0;
-  std::vector<SyncedMark> marks;  // Those that it has of the seal's `parties`.
-  UnixMs second = 0;              // Its Track's.
+  std::vector<SyncWatermark> marks;  // Those that it has of the seal's `parties`.
+  UnixMs second = 0;                 // Its Track's.
 };
 
 // Ends every epoch before `proposal` at the receiver, and asks what it holds of `epoch`.
@@ -118,9 +118,9 @@ struct Seal {
 struct AskReached {
   static constexpr std::string_view kName = "log.reached";
   struct Reply {
-    Epoch epoch;  // These two are a Reached, and are all that release 0.3.0 sends.
+    Epoch epoch;  // These two are a CommitPoint, and are all that release 0.3.0 sends.
     LogIndex index = 0;
-    std::vector<SyncedMark> marks;  // Those that it has of `parties`.
+    std::vector<SyncWatermark> marks;  // Those that it has of `parties`.
   };
 
   ShardId shard = 0;
@@ -135,7 +135,7 @@ struct FetchRecords {
 };
 
 // What an owner that serves says of its epoch.
-struct Standing {
+struct EpochStatus {
   Placement placement;
   Lineage lineage;
   bool copied = false;  // Its members hold all the log that is needed, so other nodes may drop theirs.
@@ -145,7 +145,7 @@ struct Standing {
 
 struct AskStanding {
   static constexpr std::string_view kName = "log.standing";
-  using Reply = Standing;
+  using Reply = EpochStatus;
   ShardId shard = 0;
   Epoch promised;  // If the asker has records: it can drop them only for an epoch that is at least this late.
   std::optional<NodeId> asker;  // The sender may be a controller that relays it.

@@ -125,7 +125,7 @@ bool TwoMachinesSay(const SealedEpoch& sealed, const Claim& claim) {
 bool LacksThirdMachine(const SealedEpoch& sealed) {
   const Process* witness = sealed.placement.witness();
   return sealed.placement.OnTwoMachines() ||
-         (witness != nullptr && Says(sealed, *witness, std::not_fn(&SealReply::vouches)));
+         (witness != nullptr && Says(sealed, *witness, std::not_fn(&SealReply::same_disk)));
 }
 
 // Of only two machines, all the parties on one. They have every committed record, but a proposal may have sealed only
@@ -139,15 +139,15 @@ bool OneOfTwoMachinesSays(const SealedEpoch& sealed, bool SealReply::*claim, Ass
   });
 }
 
-bool KnowsItsLog(const SealReply& reply) { return reply.fresh || reply.finished; }
+bool KnowsItsLog(const SealReply& reply) { return reply.same_process || reply.clean_shutdown; }
 
 // A disk that is an old image, or has forgotten its last write, vouches like any other. So each two members that may
 // have committed a record must both vouch, or one of them must know that its log is whole.
 bool HasEveryCommit(const SealedEpoch& sealed) {
   const std::vector<Process>& members = sealed.placement.members;
-  const auto vouches = [&](const Process& member) { return Says(sealed, member, &SealReply::vouches); };
+  const auto same_disk = [&](const Process& member) { return Says(sealed, member, &SealReply::same_disk); };
   const auto knows = [&](const Process& member) { return Says(sealed, member, KnowsItsLog); };
-  return std::ranges::all_of(members, vouches) || std::ranges::count_if(members, knows) + 1 >= std::ssize(members);
+  return std::ranges::all_of(members, same_disk) || std::ranges::count_if(members, knows) + 1 >= std::ssize(members);
 }
 
 bool NeverOpened(const SealedEpoch& sealed) { return Says(sealed, sealed.placement.owner(), &SealReply::never_opened); }
@@ -176,7 +176,7 @@ bool OtherMembersSay(const SealedEpoch& sealed, NodeId but, bool SealReply::*cla
 // Only an owner commits. One that has never restarted says exactly how far, or nothing.
 bool OwnerSaysItsCommit(const SealedEpoch& sealed) {
   return Says(sealed, sealed.placement.owner(),
-              [](const SealReply& reply) { return reply.fresh && reply.commit != 0; });
+              [](const SealReply& reply) { return reply.same_process && reply.commit != 0; });
 }
 
 std::optional<Opening> ContinueFromFurthest(const SealedEpoch& parent, const Placement& next) {
@@ -187,7 +187,7 @@ std::optional<Opening> ContinueFromFurthest(const SealedEpoch& parent, const Pla
 
   const LogIndex on_two = HeldTwice(parent.placement.members, [&parent](size_t i) {
     const auto reply = parent.replies.find(parent.placement.members[i].node);
-    return reply != parent.replies.end() && reply->second.vouches ? reply->second.holding.end : 0;
+    return reply != parent.replies.end() && reply->second.same_disk ? reply->second.holding.end : 0;
   });
   // Two members synced the parent's opening, and all before it, or the parent would not have become active.
   const LogIndex opened = account.opening != nullptr ? account.opening->index() : 0;
@@ -230,7 +230,7 @@ std::vector<NodeId> Silent(const SealedEpoch& sealed) {
 std::vector<NodeId> MembersWithLostDisks(const SealedEpoch& sealed) {
   std::vector<NodeId> lost;
   for (const Process& member : sealed.placement.members) {
-    if (Says(sealed, member, std::not_fn(&SealReply::vouches))) lost.push_back(member.node);
+    if (Says(sealed, member, std::not_fn(&SealReply::same_disk))) lost.push_back(member.node);
   }
   return lost;
 }
@@ -239,9 +239,9 @@ std::vector<NodeId> MembersWithLostDisks(const SealedEpoch& sealed) {
 // left who could contradict it. One machine is enough only where the witness is on one of the two as well, since there
 // a single fault would otherwise stop the shard.
 bool IsFenced(const SealedEpoch& sealed) {
-  return NeverOpened(sealed) || TwoMachinesSay(sealed, &SealReply::fresh) ||
+  return NeverOpened(sealed) || TwoMachinesSay(sealed, &SealReply::same_process) ||
          (sealed.placement.witness() != nullptr && sealed.placement.OnTwoMachines() &&
-          OneOfTwoMachinesSays(sealed, &SealReply::fresh, Assurance::kUnbroken)) ||
+          OneOfTwoMachinesSays(sealed, &SealReply::same_process, Assurance::kUnbroken)) ||
          (Silent(sealed).empty() && IsFencedIfDisksAreTrue(sealed) && HasEveryCommit(sealed));
 }
 
@@ -250,25 +250,25 @@ bool IsFencedIfDisksAreTrue(const SealedEpoch& sealed) {
   const auto knows = [&](const Process& member) { return Says(sealed, member, KnowsItsLog); };
   const bool all_heard_counts = Silent(sealed).empty() && std::ranges::any_of(sealed.placement.members, knows);
   const Assurance needed = all_heard_counts ? Assurance::kAllHeard : Assurance::kUnbroken;
-  return TwoMachinesSay(sealed, &SealReply::vouches) || OneOfTwoMachinesSays(sealed, &SealReply::vouches, needed);
+  return TwoMachinesSay(sealed, &SealReply::same_disk) || OneOfTwoMachinesSays(sealed, &SealReply::same_disk, needed);
 }
 
 bool IsBeyondDoubt(const SealedEpoch& sealed) {
   const std::vector<Process>& members = sealed.placement.members;
-  const auto fresh = [&](const Process& member) { return Says(sealed, member, &SealReply::fresh); };
+  const auto fresh = [&](const Process& member) { return Says(sealed, member, &SealReply::same_process); };
   return fresh(members.front()) || std::ranges::count_if(members, fresh) + 1 >= std::ssize(members);
 }
 
 // What an earlier epoch reached is in the parent's lineage, or else a salvage has given it up.
-bool FallsShort(const SealedEpoch& parent, const Opening& opening, const Reached& reached) {
-  return Reached{parent.placement.epoch, opening.index() - 1} < reached;
+bool FallsShort(const SealedEpoch& parent, const Opening& opening, const CommitPoint& reached) {
+  return CommitPoint{parent.placement.epoch, opening.index() - 1} < reached;
 }
 
 bool IsCertainToBeFound(const SealedEpoch& sealed) {
   // An empty disk may have forgotten a later proposal, which sealed only that member. And a witness may lose its disk,
   // after which only the controller's assurance speaks for the proposals that it knew.
-  const auto vouches = [&](const Process& member) { return Says(sealed, member, &SealReply::vouches); };
-  return sealed.placement.members.size() != 2 || std::ranges::all_of(sealed.placement.members, vouches);
+  const auto same_disk = [&](const Process& member) { return Says(sealed, member, &SealReply::same_disk); };
+  return sealed.placement.members.size() != 2 || std::ranges::all_of(sealed.placement.members, same_disk);
 }
 
 bool IsAbandoned(const SealedEpoch& sealed, const SealedEpoch* only_parent) {
@@ -278,13 +278,14 @@ bool IsAbandoned(const SealedEpoch& sealed, const SealedEpoch* only_parent) {
     return false;
   // Its members may have run on folders that are gone. But it can't have opened without fencing its parent.
   const auto never_sealed = [&](const SealReply& reply) {
-    return reply.vouches && std::ranges::count(reply.memory.proposals, sealed.placement.epoch, &Placement::epoch) == 0;
+    return reply.same_disk &&
+           std::ranges::count(reply.memory.proposals, sealed.placement.epoch, &Placement::epoch) == 0;
   };
   return IsFenced(sealed) ||
          (Silent(sealed).empty() && only_parent != nullptr && TwoMachinesSay(*only_parent, never_sealed));
 }
 
-bool IsUnopenedIfDisksAreTrue(const SealedEpoch& sealed) { return DisksShowUnopened(sealed, &SealReply::vouches); }
+bool IsUnopenedIfDisksAreTrue(const SealedEpoch& sealed) { return DisksShowUnopened(sealed, &SealReply::same_disk); }
 
 std::optional<NodeId> HolderOfBrokenTail(const SealedEpoch& sealed) {
   for (const auto& [node, reply] : sealed.replies) {
@@ -297,7 +298,7 @@ std::optional<NodeId> HolderOfBrokenTail(const SealedEpoch& sealed) {
 }
 
 std::optional<Opening> Continue(const SealedEpoch& parent, const Placement& next, bool disks_are_true) {
-  const auto claim = disks_are_true ? &SealReply::vouches : &SealReply::fresh;
+  const auto claim = disks_are_true ? &SealReply::same_disk : &SealReply::same_process;
   if (const auto holder = HolderOfBrokenTail(parent);
       holder && (OwnerSaysItsCommit(parent) || OtherMembersSay(parent, *holder, claim))) {
     // What it knows to be committed or trimmed still stands.

@@ -54,7 +54,7 @@ bool IsFencedIfDisksAreTrue(const SealedEpoch& sealed);
 bool IsBeyondDoubt(const SealedEpoch& sealed);
 
 // Whether going on from `parent` with `opening` would leave out what is known to have committed.
-bool FallsShort(const SealedEpoch& parent, const Opening& opening, const Reached& reached);
+bool FallsShort(const SealedEpoch& parent, const Opening& opening, const CommitPoint& reached);
 
 // Whether every later proposal will learn of this one from a party that it has sealed, whatever the controller assures
 // it of. Only then may its owner activate it alone.

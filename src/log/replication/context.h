@@ -3,13 +3,13 @@
 #include <set>
 
 #include "cluster/cluster_map.h"
-#include "log/replication/echoes.h"
 #include "log/replication/fetcher.h"
 #include "log/replication/log_listener.h"
-#include "log/replication/mark_book.h"
+#include "log/replication/log_progress.h"
 #include "log/replication/outbox.h"
+#include "log/replication/read_index.h"
 #include "log/replication/slicer.h"
-#include "log/replication/track.h"
+#include "log/replication/watermark_store.h"
 #include "log/wal/gleaner.h"
 #include "log/wal/log_store.h"
 
@@ -22,13 +22,13 @@ struct LogContext {
   const ClusterMap& map;
   LogStore& store;
   Outbox& outbox;
-  Echoes& echoes;
+  ReadIndex& echoes;
   Fetcher& fetcher;
-  MarkBook& marks;
+  WatermarkStore& marks;
   LogListener& listener;
   uint64_t unapplied_bytes = 0;  // Records that feeds keep in memory.
   Instant members_spent_until;   // The latest of any leader.
-  ShardArray<Track> tracks;
+  ShardArray<LogProgress> tracks;
   Slicer slicer{runtime};
   Gleaner gleaner{runtime, store};
   uint64_t epochs_stamp = runtime.Random() | 1;  // Changes whenever the node may have joined or left an epoch.

@@ -170,8 +170,9 @@ void Fetcher::TryNextSource(std::unique_ptr<Job> job) {
   // or a disk that hangs.
   const auto source = std::ranges::min_element(job->sources, {}, [this](NodeId id) {
     const NodeInfo* node = map_.Find(id);
-    const Ailment ailment = node != nullptr ? node->ailment : Ailment::kNone;
-    return std::pair(peers_.Suspected(id), ailment == Ailment::kSlowLink || ailment == Ailment::kHungDisk);
+    const HealthFault health_fault = node != nullptr ? node->health_fault : HealthFault::kNone;
+    return std::pair(peers_.Suspected(id),
+                     health_fault == HealthFault::kSlowLink || health_fault == HealthFault::kHungDisk);
   });
   if (source == job->sources.end()) {
     if (std::exchange(job->asks_own_disk_last, false)) return TryOwnDisk(std::move(job), false);

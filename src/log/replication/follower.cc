@@ -21,7 +21,7 @@ void StoreOrShed(LogContext& context, const Record& record) {
 
 Follower::Follower(LogContext& context, ShardId shard, Opening opening, Callback<const Ack&> send)
     : context_(context),
-      track_(context.tracks[shard]),
+      progress_(context.tracks[shard]),
       shard_(shard),
       votes_(opening.placement.HasMember(context.peers.self())),
       owns_(opening.placement.owner() == context.peers.self()),
@@ -31,49 +31,50 @@ Follower::Follower(LogContext& context, ShardId shard, Opening opening, Callback
       send_(std::move(send)),
       ack_(context.runtime, [this] { SendAck(); }) {
   // It has promised to take part in no earlier epoch.
-  TERCET_CHECK(track_.part == Track::Part::kNone && track_.lead.leader == nullptr && track_.epoch < epoch_);
-  track_ = {.epoch = epoch_,
-            .last = opened_at_,
-            .held = opening_.copy_after,
-            .part = owns_    ? Track::Part::kOwner
-                    : votes_ ? Track::Part::kMember
-                             : Track::Part::kVoteless,
-            .reader_idle = track_.reader_idle,
-            .consumer = track_.consumer,
-            .owner = &context.outbox.To(placement().owner().node),
-            .second = track_.second};
+  TERCET_CHECK(progress_.part == LogProgress::Part::kNone && progress_.lead.leader == nullptr &&
+               progress_.epoch < epoch_);
+  progress_ = {.epoch = epoch_,
+               .last = opened_at_,
+               .held = opening_.copy_after,
+               .part = owns_    ? LogProgress::Part::kOwner
+                       : votes_ ? LogProgress::Part::kMember
+                                : LogProgress::Part::kVoteless,
+               .reader_idle = progress_.reader_idle,
+               .consumer = progress_.consumer,
+               .owner = &context.outbox.To(placement().owner().node),
+               .second = progress_.second};
 }
 
 void Follower::OnAppend(const Append& append, const Record* record) {
   if (append.wants_ack || sealed()) ack_.Request();
   if (sealed()) return;
 
-  const bool gap = append.last > track_.last + (record != nullptr ? 1 : 0) ||
+  const bool gap = append.last > progress_.last + (record != nullptr ? 1 : 0) ||
                    (record != nullptr && record->kind() == RecordKind::kOpen);
-  if (record != nullptr) track_.NoteSecond(*record);
+  if (record != nullptr) progress_.NoteSecond(*record);
   if (record != nullptr && votes_) {
     if (owns_) {
-      track_.Store(context_.store, *record);
+      progress_.Store(context_.store, *record);
     } else {
       StandsAside() ? context_.runtime.Count("log.records_shed") : StoreOrShed(context_, *record);
     }
   }
-  track_.last = std::max(track_.last, append.last);
+  progress_.last = std::max(progress_.last, append.last);
   files_ = std::max(files_, append.files);
   if (withholds_ && files_ == DeepFiles::kFound) RememberCommitted();
-  if (append.commit > track_.commit) {
-    if (track_.commit == 0 || append.covered > track_.covered) {
-      track_.covered = append.covered;
+  if (append.commit > progress_.commit) {
+    if (progress_.commit == 0 || append.covered > progress_.covered) {
+      progress_.covered = append.covered;
       context_.store.RememberSalvage(shard_, opening_.checkpoint.salvaged, opening_.lineage, opening_.checkpoint.cuts);
       RememberCommitted();
     }
-    track_.commit = append.commit;
+    progress_.commit = append.commit;
   }
   if (votes_ && append.round > round_) {
     round_ = append.round;
     ack_.Request();
   }
-  track_.CheckOrder();
+  progress_.CheckOrder();
   if (gap) Advance();
   if (append.answered != 0) questions_.Finish(append.answered);
 }
@@ -81,26 +82,26 @@ void Follower::OnAppend(const Append& append, const Record* record) {
 // So an image of a backup's disk has every write that its log had, in one form or the other.
 LogIndex Follower::Trimmable() {
   const Instant now = context_.runtime.Now();
-  const LogIndex own = context_.listener.OwnFilesUpTo(shard_).value_or(track_.covered);
-  if (!trim_wait_ || trim_wait_->covered <= own) trim_wait_ = TrimWait{track_.covered, now + kLongestWaitToTrim};
-  const bool waits = own < track_.covered && now < trim_wait_->until && context_.store.HasRecords(shard_) &&
+  const LogIndex own = context_.listener.OwnFilesUpTo(shard_).value_or(progress_.covered);
+  if (!trim_wait_ || trim_wait_->covered <= own) trim_wait_ = TrimWait{progress_.covered, now + kLongestWaitToTrim};
+  const bool waits = own < progress_.covered && now < trim_wait_->until && context_.store.HasRecords(shard_) &&
                      !context_.store.wal().room().tight && !starved();
   if (!waits) trim_wait_.reset();
-  return waits ? own : track_.covered;
+  return waits ? own : progress_.covered;
 }
 
 void Follower::RememberCommitted() {
   LogStore& store = context_.store;
   const bool withholds =
-      files_ == DeepFiles::kSought && store.HasRecords(shard_) && track_.covered > store.memory(shard_).trimmed;
+      files_ == DeepFiles::kSought && store.HasRecords(shard_) && progress_.covered > store.memory(shard_).trimmed;
   store.RememberCommitted(shard_, placement(), opening_.lineage, withholds ? 0 : Trimmable());
-  store.Withhold(shard_, withholds ? track_.covered : 0);
+  store.Withhold(shard_, withholds ? progress_.covered : 0);
   if (std::exchange(withholds_, withholds) != withholds) ack_.Request();
 }
 
 void Follower::OnStoreChanged(bool damage) {
   if (damage) {
-    track_.whole = 0;
+    progress_.whole = 0;
     ack_.Request();
   }
   Advance();
@@ -108,9 +109,9 @@ void Follower::OnStoreChanged(bool damage) {
 
 // The map may be old: the member that it calls sound may be dead, or stand aside too.
 void Follower::NoteIfNeeded() {
-  const bool moved = std::exchange(commit_at_tick_, track_.commit) != track_.commit;
-  if (moved && track_.commit > track_.held) needed_ = false;
-  if (moved || track_.commit >= track_.last || !StandsAside()) return stuck_since_.reset();
+  const bool moved = std::exchange(commit_at_tick_, progress_.commit) != progress_.commit;
+  if (moved && progress_.commit > progress_.held) needed_ = false;
+  if (moved || progress_.commit >= progress_.last || !StandsAside()) return stuck_since_.reset();
   const Instant now = context_.runtime.Now();
   if (!stuck_since_) stuck_since_ = now;
   needed_ = now - *stuck_since_ >= kNeededAfter;
@@ -125,17 +126,18 @@ void Follower::Tick() {
     questions_.Wait([] {});
     ack_.Request();
   }
-  if (track_.whole < track_.held || (track_.held < track_.last && track_.stored != track_.last)) Advance();
+  if (progress_.whole < progress_.held || (progress_.held < progress_.last && progress_.stored != progress_.last))
+    Advance();
 }
 
 // A log that has used the disk's last byte could never record that it may be trimmed.
 bool Follower::StandsAside() const {
-  if (owns_ || needed_ || track_.commit == 0 || !context_.store.wal().nearly_full()) return false;
+  if (owns_ || needed_ || progress_.commit == 0 || !context_.store.wal().nearly_full()) return false;
   const std::vector<Process>& members = placement().members;
   return std::ranges::any_of(members, [&](const Process& other) {
     const NodeInfo* node = context_.map.Find(other.node);
     return other != context_.peers.self() && AreTwoCopies(placement().owner(), other, members) && node != nullptr &&
-           node->up && !Disables(node->ailment) && node->process == other;
+           node->up && !Disables(node->health_fault) && node->process == other;
   });
 }
 
@@ -147,26 +149,27 @@ void Follower::Advance() {
   const LogIndex trimmed = store.memory(shard_).trimmed;
   const LogIndex synced_trim = store.synced_trim(shard_);
   // One past all that this history has covered is of another, which the shard forgot when its disks were put back.
-  const bool foreign = synced_trim >= opened_at_ && synced_trim > track_.covered;
-  const LogIndex held = store.Reach(shard_, lineage, std::max(track_.held, foreign ? 0 : synced_trim), true);
-  const bool was_complete = track_.whole >= track_.held;
+  const bool foreign = synced_trim >= opened_at_ && synced_trim > progress_.covered;
+  const LogIndex held = store.Reach(shard_, lineage, std::max(progress_.held, foreign ? 0 : synced_trim), true);
+  const bool was_complete = progress_.whole >= progress_.held;
   // A salvage takes the trim back when it commits.
   const bool same_history = store.memory(shard_).salvaged == opening_.checkpoint.salvaged;
-  const LogIndex needless = same_history ? std::max(trimmed, starved_ && withholds_ ? track_.covered : 0) : 0;
-  track_.whole = store.Reach(shard_, lineage, std::max({track_.whole, needless, opening_.checkpoint.covered}), true);
-  if (held > track_.held || (track_.whole >= held) != was_complete) ack_.Request();
-  track_.held = held;
-  if (track_.held >= track_.last) track_.stored = track_.last;
-  track_.CheckOrder();
+  const LogIndex needless = same_history ? std::max(trimmed, starved_ && withholds_ ? progress_.covered : 0) : 0;
+  progress_.whole =
+      store.Reach(shard_, lineage, std::max({progress_.whole, needless, opening_.checkpoint.covered}), true);
+  if (held > progress_.held || (progress_.whole >= held) != was_complete) ack_.Request();
+  progress_.held = held;
+  if (progress_.held >= progress_.last) progress_.stored = progress_.last;
+  progress_.CheckOrder();
 
   if (context_.store.wal().backlog_bytes() > kCalmBacklogBytes || StandsAside()) return;
-  if (track_.held < track_.last && !fetching_tail_) {
-    if (const auto gap = Gap(std::max(track_.held, trimmed), track_.last)) FetchTail(*gap);
+  if (progress_.held < progress_.last && !fetching_tail_) {
+    if (const auto gap = Gap(std::max(progress_.held, trimmed), progress_.last)) FetchTail(*gap);
   }
-  if (track_.whole < track_.held && track_.commit != 0 && !backfilling_) {
-    if (const auto gap = Gap(track_.whole, track_.held)) Backfill(*gap);
+  if (progress_.whole < progress_.held && progress_.commit != 0 && !backfilling_) {
+    if (const auto gap = Gap(progress_.whole, progress_.held)) Backfill(*gap);
   }
-  starved_ &= track_.held < track_.last || track_.whole < track_.held;
+  starved_ &= progress_.held < progress_.last || progress_.whole < progress_.held;
 }
 
 std::optional<Extent> Follower::Gap(LogIndex after, LogIndex last) const {
@@ -225,7 +228,7 @@ void Follower::Seal(Epoch by) {
   if (sealed()) return;
   TERCET_CHECK(by > epoch_);
   sealed_by_ = by.number;
-  track_.part = Track::Part::kNone;
+  progress_.part = LogProgress::Part::kNone;
   questions_ = {};
 }
 
@@ -249,8 +252,8 @@ void Follower::SendAck() {
   questions_.Begin();
   told_spent_ = spent();
   told_cramped_ = cramped();
-  send_(Ack{shard_, epoch(), votes_ ? track_.held : 0, track_.commit, round_, questions_.begun(), 0,
-            votes_ && track_.whole >= track_.held, readable_, fetching(), told_spent_,
+  send_(Ack{shard_, epoch(), votes_ ? progress_.held : 0, progress_.commit, round_, questions_.begun(), 0,
+            votes_ && progress_.whole >= progress_.held, readable_, fetching(), told_spent_,
             std::exchange(most_debt_bytes_, 0), context_.epochs_stamp, withholds_, told_cramped_});
 }
 

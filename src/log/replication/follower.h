@@ -26,14 +26,14 @@ class Follower {
   Epoch MakerOf(LogIndex index) const { return index >= opened_at_ ? epoch_ : opening_.lineage.At(index).epoch; }
   bool votes() const { return votes_; }
   // Zero until the owner says that the epoch's active record has committed. Nothing is applied or trimmed before.
-  LogIndex commit() const { return track_.commit; }
-  LogIndex covered() const { return track_.covered; }
+  LogIndex commit() const { return progress_.commit; }
+  LogIndex covered() const { return progress_.covered; }
   // How far it has synced the log with no gap, from the oldest record that is still needed.
-  LogIndex whole() const { return track_.whole; }
+  LogIndex whole() const { return progress_.whole; }
   // Whether it needs a record that no node has been able to give.
-  bool starved() const { return starved_ && (track_.held < track_.last || track_.whole < track_.held); }
+  bool starved() const { return starved_ && (progress_.held < progress_.last || progress_.whole < progress_.held); }
   bool fetching() const { return fetching_tail_ && !starved_; }
-  bool calm() const { return sealed() || !votes_ || track_.stored == track_.last; }
+  bool calm() const { return sealed() || !votes_ || progress_.stored == progress_.last; }
 
   void OnAppend(const Append& append, const Record* record);
   void OnStoreChanged(bool damage);
@@ -68,7 +68,7 @@ class Follower {
   void OnFetched(const std::vector<Record>& records);
 
   LogContext& context_;
-  Track& track_;
+  LogProgress& progress_;
   const ShardId shard_;
   const bool votes_;
   const bool owns_;

@@ -20,12 +20,12 @@ constexpr uint64_t kSlowTicks = 8;
 Leader::Leader(LogContext& context, Sequencer& sequencer, ShardId shard, Opening opening, Hooks hooks)
     : context_(context),
       sequencer_(sequencer),
-      track_(context.tracks[shard]),
+      progress_(context.tracks[shard]),
       lead_(context.tracks[shard].lead),
       shard_(shard),
       epoch_(opening.placement.epoch),
       hooks_(std::move(hooks)),
-      audience_(sequencer.AudienceOf(opening.placement)),
+      replica_set_(sequencer.ReplicaSetOf(opening.placement)),
       checkpoint_(opening.checkpoint),
       opening_(std::move(opening)),
       open_record_(Record::Finish(Record::Draft(Encode(opening_)), shard, RecordKind::kOpen, epoch_, opening_.index())),
@@ -41,11 +41,13 @@ Leader::Leader(LogContext& context, Sequencer& sequencer, ShardId shard, Opening
   }
   for (Peer& peer : std::span(peers_).subspan(1)) {
     peer.queue = &context_.outbox.To(peer.process.node);
-    if (peer.votes && peer.queue == audience_->partner) partner_ = peer.process;
+    if (peer.votes && peer.queue == replica_set_->partner) partner_ = peer.process;
   }
-  TERCET_CHECK(track_.part == Track::Part::kOwner && track_.epoch == epoch_ && lead_.leader == nullptr);
-  lead_ = {
-      .leader = this, .audience = audience_.get(), .covered = checkpoint_.covered, .sent_to_spare = opening_.index()};
+  TERCET_CHECK(progress_.part == LogProgress::Part::kOwner && progress_.epoch == epoch_ && lead_.leader == nullptr);
+  lead_ = {.leader = this,
+           .replica_set = replica_set_.get(),
+           .covered = checkpoint_.covered,
+           .sent_to_spare = opening_.index()};
 }
 
 void Leader::Start() {
@@ -66,7 +68,7 @@ void Leader::Stop() {
 Append Leader::AppendFor(const Peer& peer) const {
   LogIndex sent = last();
   if (!peer.votes) sent = std::max(commit(), opening_.index());
-  if (!is_self(peer) && peer.queue == audience_->spare) sent = lead_.sent_to_spare;
+  if (!is_self(peer) && peer.queue == replica_set_->spare) sent = lead_.sent_to_spare;
   return {.shard = shard_, .epoch = epoch_, .last = sent, .commit = commit(), .covered = covered(), .files = files_};
 }
 

@@ -31,7 +31,7 @@ class Leader {
   Epoch epoch() const { return epoch_; }
   bool opened() const { return opened_; }
   bool serving() const { return lead_.commit != 0; }
-  LogIndex last() const { return track_.last; }
+  LogIndex last() const { return progress_.last; }
   // Requires: it has not committed.
   const Record& newest() const { return *lead_.newest->record; }
   LogIndex commit() const { return lead_.commit; }
@@ -115,8 +115,8 @@ class Leader {
 
   LogContext& context_;
   Sequencer& sequencer_;
-  const Track& track_;
-  Track::Lead& lead_;
+  const LogProgress& progress_;
+  LogProgress::Lead& lead_;
   const ShardId shard_;
   const Epoch epoch_;
   Rounds confirmations_;
@@ -125,7 +125,7 @@ class Leader {
   Hooks hooks_;
   std::vector<Peer> peers_;  // The members, of which this node is the first, and then the other backups.
 
-  const std::shared_ptr<const Audience> audience_;
+  const std::shared_ptr<const ReplicaSet> replica_set_;
   bool opened_ = false;
   DeepFiles files_ = DeepFiles::kSought;
   Instant members_spent_until_;

@@ -4,8 +4,8 @@
 #include <vector>
 
 #include "cluster/archive_order.h"
-#include "cluster/cluster_clock.h"
 #include "log/wal/second.h"
+#include "time/cluster_clock.h"
 
 namespace tercet {
 

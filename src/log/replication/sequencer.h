@@ -19,7 +19,7 @@ class Sequencer {
  public:
   Sequencer(LogContext& context, LogListener& listener);
 
-  std::shared_ptr<const Audience> AudienceOf(const Placement& placement);
+  std::shared_ptr<const ReplicaSet> ReplicaSetOf(const Placement& placement);
 
   // Requires: the node leads the shard, and the record is its next. The result lasts until it has committed, or the
   // epoch has ended.
@@ -40,9 +40,9 @@ class Sequencer {
 
  private:
   void CommitLeased(ShardId shard);
-  void CommitOldest(Track& track);
-  void CallSpare(Track& track);
-  void Send(const Track& track, Outbox::Queue& to, const Record& record, Outbox::Priority priority);
+  void CommitOldest(LogProgress& progress);
+  void CallSpare(LogProgress& progress);
+  void Send(const LogProgress& progress, Outbox::Queue& to, const Record& record, Outbox::Priority priority);
   void Free(Uncommitted& entry);
 
   LogContext& context_;
@@ -54,8 +54,8 @@ class Sequencer {
   Uncommitted* free_ = nullptr;  // A list among `entries_`.
   std::vector<ShardId> ripe_;    // Two members have synced more than these have committed.
   // By members and backups.
-  std::map<std::pair<std::vector<Process>, std::vector<Process>>, std::weak_ptr<const Audience>> audiences_;
-  size_t audiences_in_use_ = 0;  // When they were last counted.
+  std::map<std::pair<std::vector<Process>, std::vector<Process>>, std::weak_ptr<const ReplicaSet>> replica_sets_;
+  size_t replica_sets_in_use_ = 0;  // When they were last counted.
 };
 
 }  // namespace tercet

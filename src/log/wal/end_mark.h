@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "log/wal/synced_mark.h"
+#include "log/wal/sync_watermark.h"
 #include "runtime/disk.h"
 
 // A last write that a disk has blanked looks just like one that a power cut tore. So each sync of the log leaves a

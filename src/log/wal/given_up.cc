@@ -10,7 +10,7 @@
 namespace tercet {
 namespace {
 
-std::string DescribeLoss(ShardId shard, const Reached& commit, const Reached& kept, size_t doubtful) {
+std::string DescribeLoss(ShardId shard, const CommitPoint& commit, const CommitPoint& kept, size_t doubtful) {
   const std::string finding = kept < commit
                                   ? fmt::format(
                                         "has lost writes that were acknowledged. This node saw it commit up to record "

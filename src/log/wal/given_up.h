@@ -14,8 +14,8 @@ class GivenUp {
   // What the node knew of the shard until it heard of the salvage.
   struct Known {
     Epoch salvaged;
-    Reached commit;
-    Reached last_commit;  // Of an epoch that this process owned.
+    CommitPoint commit;
+    CommitPoint last_commit;  // Of an epoch that this process owned.
   };
 
   GivenUp(const Known& known, const Lineage& lineage, const std::vector<SalvageCut>& cuts);
@@ -28,7 +28,7 @@ class GivenUp {
  private:
   const Known known_;
   const Lineage& lineage_;
-  Reached kept_;  // By the first salvage after the known commit that accepted no loss.
+  CommitPoint kept_;  // By the first salvage after the known commit that accepted no loss.
   bool missed_cut_ = false;
   bool may_have_missed_more_ = false;
   size_t count_ = 0;

@@ -15,7 +15,7 @@ constexpr uint32_t kIdentityFormat = 2;
 
 void NoteLogEnd(Identity& identity, LogPosition position) {
   const std::vector<Incarnation>& listed = identity.incarnations;
-  std::erase_if(identity.log_ends, [&](const SyncedMark& end) { return !Contains(listed, end.incarnation); });
+  std::erase_if(identity.log_ends, [&](const SyncWatermark& end) { return !Contains(listed, end.incarnation); });
   if (!listed.empty()) identity.log_ends.push_back({NodeIdOf(identity.name), listed.back(), position});
 }
 

@@ -6,7 +6,7 @@
 #include "base/v1/records.h"
 #include "base/version.h"
 #include "cluster/cluster_map.h"
-#include "log/wal/synced_mark.h"
+#include "log/wal/sync_watermark.h"
 #include "runtime/disk.h"
 
 namespace tercet {
@@ -30,7 +30,7 @@ struct Identity {
   // The machine that it counted as on that boot of that host. etcd may forget it, and the host's other nodes keep it.
   uint64_t kernel = 0;
   std::string machine;
-  std::vector<SyncedMark> log_ends;  // Where the next start found the log of each of `incarnations` to end.
+  std::vector<SyncWatermark> log_ends;  // Where the next start found the log of each of `incarnations` to end.
 };
 
 // For a start, before the new process is listed: `position` is where the log was found to end.

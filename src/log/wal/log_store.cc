@@ -414,19 +414,19 @@ bool LogStore::WithholdsTooMuch(ShardId id) {
          pinned_bytes_ > std::min(debt_limit_bytes_ / kWithheldShareOfDebt, wal_.room().spendable_bytes);
 }
 
-void LogStore::NoteCommit(ShardId id, const Reached& reached) {
-  Reached& commit = Of(id).commit;
+void LogStore::NoteCommit(ShardId id, const CommitPoint& reached) {
+  CommitPoint& commit = Of(id).commit;
   commit = std::max(commit, reached);
 }
 
-void LogStore::NoteLastCommit(ShardId id, const Reached& reached) {
+void LogStore::NoteLastCommit(ShardId id, const CommitPoint& reached) {
   NoteCommit(id, reached);
   Of(id).last_commit = reached;
 }
 
-Reached LogStore::KnownCommit(ShardId id) const {
+CommitPoint LogStore::KnownCommit(ShardId id) const {
   const Shard& shard = Get(id);
-  return std::max(shard.commit, shard.memory.active ? Reached{shard.memory.active->epoch} : Reached{});
+  return std::max(shard.commit, shard.memory.active ? CommitPoint{shard.memory.active->epoch} : CommitPoint{});
 }
 
 void LogStore::RememberSalvage(ShardId id, Epoch salvaged, const Lineage& lineage,

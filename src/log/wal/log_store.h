@@ -117,10 +117,10 @@ class LogStore {
   // raise the alarm.
   void RememberSalvage(ShardId shard, Epoch salvaged, const Lineage& lineage, const std::vector<SalvageCut>& cuts);
   // The furthest commit that the node is known to have seen. It is the caller's job to store what it notes.
-  void NoteCommit(ShardId shard, const Reached& reached);
+  void NoteCommit(ShardId shard, const CommitPoint& reached);
   // This process owned the epoch, which has ended. So it knows that none of its later records was acknowledged.
-  void NoteLastCommit(ShardId shard, const Reached& reached);
-  Reached KnownCommit(ShardId shard) const;
+  void NoteLastCommit(ShardId shard, const CommitPoint& reached);
+  CommitPoint KnownCommit(ShardId shard) const;
   // Drops every record: the members of `active` hold all that is needed.
   void Release(ShardId shard, const Placement& active);
 
@@ -159,8 +159,8 @@ class LogStore {
     Tail* tail = nullptr;
     LogIndex synced_trim = 0;
     ShardMemory memory;
-    Reached commit;
-    Reached last_commit;
+    CommitPoint commit;
+    CommitPoint last_commit;
     uint64_t pinned_bytes = 0;  // Its part of `pinned_bytes_`.
     Location memory_location;
     std::map<Epoch, Series> series;

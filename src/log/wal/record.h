@@ -83,7 +83,7 @@ class Record {
 // Where the log ended that a salvage went on from, which was meant to lose nothing.
 struct SalvageCut {
   Epoch by;
-  Reached kept;
+  CommitPoint kept;
 };
 
 inline constexpr size_t kMostCuts = 8;

@@ -12,7 +12,7 @@
 #include "log/wal/segment.h"
 #include "log/wal/segment_list.h"
 #include "log/wal/segment_loader.h"
-#include "log/wal/synced_mark.h"
+#include "log/wal/sync_watermark.h"
 #include "runtime/schedule.h"
 
 namespace tercet {

@@ -1,15 +1,15 @@
 #pragma once
 
+#include "resp/commands/client_registry.h"
 #include "resp/commands/command_stats.h"
 #include "resp/commands/denial_log.h"
-#include "resp/commands/roster.h"
 #include "resp/commands/slow_log.h"
 
 namespace tercet::resp {
 
 // What a process can tell an operator of its clients. Any thread may use any of it.
 struct Activity {
-  Roster roster;
+  ClientRegistry roster;
   CommandStats stats;
   SlowLog slow_log;
   DenialLog denials;

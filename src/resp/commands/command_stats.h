@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "base/command_figures.h"
+#include "resp/commands/client_registry.h"
 #include "resp/commands/command_table.h"
-#include "resp/commands/roster.h"
 
 namespace tercet::resp {
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "resp/commands/roster.h"
+#include "resp/commands/client_registry.h"
 
 namespace tercet::resp {
 

@@ -214,7 +214,7 @@ void Nodes(const ClusterMap& map, Self self, Reply& reply) {
 int64_t DoubtfulSlots(const ClusterMap& map) {
   const auto disabled = [&map](const Process& process) {
     const NodeInfo* node = map.Find(process.node);
-    return node != nullptr && Disables(node->ailment);
+    return node != nullptr && Disables(node->health_fault);
   };
   const auto shards = std::ranges::count_if(map.shards, [&](const ShardEntry& entry) {
     const NodeInfo* owner = entry.active ? map.Find(entry.active->owner().node) : nullptr;
@@ -244,7 +244,7 @@ void Info(const ClusterMap& map, Self self, Reply& reply) {
   constexpr std::array kControlStates = {"ok", "degraded", "down"};
   const int64_t doubtful = DoubtfulSlots(map);
   const auto ailing = std::ranges::count_if(
-      map.nodes, [](const auto& entry) { return entry.second.up && entry.second.ailment != Ailment::kNone; });
+      map.nodes, [](const auto& entry) { return entry.second.up && entry.second.health_fault != HealthFault::kNone; });
   reply.Verbatim(
       fmt::format("cluster_state:{}\r\ncluster_slots_assigned:{}\r\ncluster_slots_ok:{}\r\ncluster_slots_pfail:{}\r\n"
                   "cluster_slots_fail:{}\r\ncluster_known_nodes:{}\r\ncluster_size:{}\r\ncluster_current_epoch:{}\r\n"

@@ -20,8 +20,8 @@
 #include "resp/connection/scan_pace.h"
 #include "resp/connection/server.h"
 #include "resp/connection/turnstile.h"
+#include "resp/protocol/admission_queue.h"
 #include "resp/protocol/bounds.h"
-#include "resp/protocol/door.h"
 #include "resp/protocol/parser.h"
 #include "resp/protocol/reply.h"
 
@@ -46,7 +46,7 @@ struct Context {
   // Has the session's Step called later in this turn of the loop.
   Callback<SessionId> wake;
 
-  Door door{runtime, options.request_timeout};
+  AdmissionQueue door{runtime, options.request_timeout};
   // The bytes of slot maps on their way to clients. After a failover thousands ask at once, and all their answers would
   // fill the turn of the loop, and then the queues, that the node's heartbeats must pass through.
   Turnstile maps{runtime, 1 * kMiB};

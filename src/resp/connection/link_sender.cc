@@ -1,8 +1,8 @@
 #include "resp/connection/link_sender.h"
 
 #include "base/codec.h"
-#include "resp/connection/link_guest.h"
 #include "resp/connection/links.h"
+#include "resp/connection/remote_session.h"
 
 namespace tercet::resp::link {
 namespace {
@@ -13,7 +13,7 @@ constexpr size_t kBytesPerTurn = 256 * kKiB;
 // Past this, requests that can't start go back to the gateway, so that the link stays open for those that can.
 constexpr size_t kMostWaitingBytes = 32 * kMiB;
 constexpr size_t kMostHailBytes = 16 * kKiB;
-constexpr size_t kMostGuests = 65536;
+constexpr size_t kMostRemoteSessions = 65536;
 
 bool WellFormed(const Header& header) {
   if (header.kind == Kind::kHail || header.kind == Kind::kSettled) return header.size <= kMostHailBytes;
@@ -44,7 +44,7 @@ void Sender::Attach(std::unique_ptr<Stream> stream, uint64_t generation, SharedP
 void Sender::Renew(SharedPermit permit) {
   const SharedPermit before = std::exchange(permit_, std::move(permit));
   if (before && (!permit_ || !permit_->Includes(*before))) {
-    for (const auto& [number, guest] : guests_) guest->pipeline().OnRightsLost();
+    for (const auto& [number, remote_session] : remote_sessions_) remote_session->pipeline().OnRightsLost();
   }
   if (!permit_) return Detach();
   if (stream_ && permit_->rights() != before->rights()) links_.Greet(*stream_, {permit_});
@@ -62,7 +62,7 @@ void Sender::Detach() {
   output_.Clear();
   requests_ = replies_ = replies_heard_ = skip_bytes_ = silent_ticks_ = 0;
   roll_call_told_.reset();
-  for (const auto& [number, guest] : guests_) guest->Orphan();
+  for (const auto& [number, remote_session] : remote_sessions_) remote_session->Orphan();
 }
 
 Tenures& Sender::tenures() { return links_.tenures(); }
@@ -76,8 +76,8 @@ void Sender::ChargeWaiting(int64_t bytes) {
   context_.request_bytes += static_cast<size_t>(bytes);
 }
 
-void Sender::Forget(uint32_t guest) {
-  guests_.erase(guest);
+void Sender::Forget(uint32_t remote_session) {
+  remote_sessions_.erase(remote_session);
   latest_ = {};
 }
 
@@ -115,7 +115,7 @@ size_t Sender::OnInput(const Bytes& input) {
     }
     consumed += sizeof(Header) + frame->body.size();
   }
-  queue_.OnConsumed(input.size(), consumed, stopped ? Door::Stop::kLoad : Door::Stop::kNone);
+  queue_.OnConsumed(input.size(), consumed, stopped ? AdmissionQueue::Stop::kLoad : AdmissionQueue::Stop::kNone);
   context_.bytes_passed += consumed;
   return consumed;
 }
@@ -129,8 +129,9 @@ bool Sender::OnFrame(const Frame& frame, const Bytes& input) {
   if (frame.header.kind == Kind::kRequest) return OnRequest(frame.header, frame.body);
   if (frame.header.kind == Kind::kHail) return OnHail(input.Share(frame.body));
   if ((frame.header.flags & kClientLeft) != 0) {
-    if (const auto guest = guests_.find(frame.header.client); guest != guests_.end())
-      guest->second->pipeline().set_scans_wanted(false);
+    if (const auto remote_session = remote_sessions_.find(frame.header.client);
+        remote_session != remote_sessions_.end())
+      remote_session->second->pipeline().set_scans_wanted(false);
   }
   Result<Settled> settled = Decode<Settled>(input.Share(frame.body));
   if (settled) context_.senders.Note(name_, std::move(*settled));
@@ -139,10 +140,10 @@ bool Sender::OnFrame(const Frame& frame, const Bytes& input) {
 
 bool Sender::OnRequest(const Header& header, std::optional<std::string_view> body) {
   if (latest_.second == nullptr || latest_.first != header.client) {
-    if (guests_.size() >= kMostGuests && !guests_.contains(header.client)) return false;
-    Guest*& guest = guests_[header.client];
-    if (guest == nullptr) guest = &links_.Seat(*this, header.client);
-    latest_ = {header.client, guest};
+    if (remote_sessions_.size() >= kMostRemoteSessions && !remote_sessions_.contains(header.client)) return false;
+    RemoteSession*& remote_session = remote_sessions_[header.client];
+    if (remote_session == nullptr) remote_session = &links_.Seat(*this, header.client);
+    latest_ = {header.client, remote_session};
   }
   ++requests_;
   return latest_.second->Take(header, body);
@@ -159,8 +160,8 @@ bool Sender::OnHail(const Bytes& body) {
     if (const auto sightings = hail->wants_sightings ? gateways.Ask(*hail->presence) : std::nullopt)
       WriteFrame(*stream_, {.kind = Kind::kSightings}, Encode(*sightings));
   }
-  if (hail->chart_known && hail->chart_known != links_.chart().digest) {
-    WriteFrame(*stream_, {.kind = Kind::kChart, .mark = links_.chart().digest}, links_.chart().encoded);
+  if (hail->slot_table_known && hail->slot_table_known != links_.slot_table().digest) {
+    WriteFrame(*stream_, {.kind = Kind::kSlotTable, .mark = links_.slot_table().digest}, links_.slot_table().encoded);
   } else {
     WriteFrame(*stream_, {.kind = Kind::kBeat, .number = time_});
   }

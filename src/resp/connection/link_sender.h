@@ -11,11 +11,11 @@
 
 namespace tercet::resp::link {
 
-class Guest;
+class RemoteSession;
 class Links;
 
-// The node's end of a link, and of those that replace it. Its guests outlast each link, so that a client's requests
-// on a new link can't pass those that came on the old.
+// The node's end of a link, and of those that replace it. Its remote sessions outlast each link, so that a client's
+// requests on a new link can't pass those that came on the old.
 class Sender final : StreamHandler {
  public:
   // `name` is its name in the log, which no other login can take.
@@ -29,9 +29,9 @@ class Sender final : StreamHandler {
   // Call it once a second.
   void TickCard() { card_.Tick(input_.bytes() + waiting_bytes_, stream_ ? stream_->queued_bytes() : 0); }
   uint64_t generation() const { return generation_; }
-  bool finished() const { return !stream_ && guests_.empty(); }
+  bool finished() const { return !stream_ && remote_sessions_.empty(); }
 
-  // For its guests.
+  // For its remote sessions.
 
   const SharedPermit& permit() const { return permit_; }
   const Address& address() const { return address_; }
@@ -43,7 +43,7 @@ class Sender final : StreamHandler {
   void ChargeWaiting(int64_t bytes);
   // The body is `reply` if there is one. Returns how many replies the link has carried.
   uint64_t Reply(Header header, resp::Reply* reply, std::string_view plain);
-  void Forget(uint32_t guest);
+  void Forget(uint32_t remote_session);
 
  private:
   size_t OnInput(const Bytes& input) override;
@@ -66,15 +66,15 @@ class Sender final : StreamHandler {
   SharedPermit permit_;
   Card card_;
   Address address_;
-  std::map<uint32_t, Guest*> guests_;
-  std::pair<uint32_t, Guest*> latest_;
+  std::map<uint32_t, RemoteSession*> remote_sessions_;
+  std::pair<uint32_t, RemoteSession*> latest_;
 
   uint64_t requests_ = 0;  // These three are of the present link.
   uint64_t replies_ = 0;
   uint64_t replies_heard_ = 0;
   size_t skip_bytes_ = 0;  // Of a request that found no memory.
   size_t waiting_bytes_ = 0;
-  Door::Queue queue_{context_.door};  // It refuses nothing, since a gateway has a door of its own.
+  AdmissionQueue::Queue queue_{context_.door};  // It refuses nothing, since a gateway has a door of its own.
   Charge input_;
   Charge output_;
   uint32_t silent_ticks_ = 0;

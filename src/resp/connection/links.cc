@@ -2,25 +2,25 @@
 
 #include "base/codec.h"
 #include "base/hash.h"
-#include "resp/connection/link_guest.h"
 #include "resp/connection/node_host.h"
-#include "resp/link/chart.h"
+#include "resp/connection/remote_session.h"
+#include "resp/link/slot_table.h"
 
 namespace tercet::resp::link {
 namespace {
 
-Chart ChartOf(const ClusterMap& map, NodeId self) {
+SlotTable SlotTableOf(const ClusterMap& map, NodeId self) {
   // A node that has been removed keeps a map that is frozen.
   if (map.Find(self) == nullptr) return {};
-  Chart chart{.cluster_id = map.cluster_id, .control = map.control};
+  SlotTable slot_table{.cluster_id = map.cluster_id, .control = map.control};
   for (const auto& [id, node] : map.nodes) {
-    if (node.role != Role::kMerge) chart.nodes.push_back({id, node.name, node.role, node.address, node.up});
+    if (node.role != Role::kMerge) slot_table.nodes.push_back({id, node.name, node.role, node.address, node.up});
   }
   for (const ShardEntry& entry : map.shards) {
-    Chart::Shard& shard = chart.shards.emplace_back();
+    SlotTable::Shard& shard = slot_table.shards.emplace_back();
     if (entry.active) shard = {entry.active->epoch, entry.active->owner().node, entry.readers};
   }
-  return chart;
+  return slot_table;
 }
 
 }  // namespace
@@ -85,22 +85,22 @@ void Links::Tick() {
   context_.connections -= 2 * tunnels_.remove_if([](Tunnel& tunnel) { return !tunnel.Tick(); });
 }
 
-Guest& Links::Seat(Sender& sender, uint32_t number) {
-  Guest* seated = nullptr;
+RemoteSession& Links::Seat(Sender& sender, uint32_t number) {
+  RemoteSession* seated = nullptr;
   seater_([&](SessionId id) {
-    auto guest = std::make_unique<Guest>(context_, id, sender, number);
-    seated = guest.get();
-    return guest;
+    auto remote_session = std::make_unique<RemoteSession>(context_, id, sender, number);
+    seated = remote_session.get();
+    return remote_session;
   });
   return *seated;
 }
 
-const Links::EncodedChart& Links::chart() {
+const Links::EncodedSlotTable& Links::slot_table() {
   if (const std::pair now(map_.version, map_.control); std::exchange(charted_, now) != now) {
-    chart_.encoded = Bytes(Encode(ChartOf(map_, context_.options.self)));
-    chart_.digest = Hash(chart_.encoded.view());
+    slot_table_.encoded = Bytes(Encode(SlotTableOf(map_, context_.options.self)));
+    slot_table_.digest = Hash(slot_table_.encoded.view());
   }
-  return chart_;
+  return slot_table_;
 }
 
 }  // namespace tercet::resp::link

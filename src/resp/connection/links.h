@@ -17,7 +17,7 @@ namespace tercet::resp::link {
 // The links that gateways have opened to a node. Each has the rights of a client with the same login, and no more.
 class Links {
  public:
-  struct EncodedChart {
+  struct EncodedSlotTable {
     Bytes encoded;
     uint64_t digest = 0;
   };
@@ -36,10 +36,10 @@ class Links {
 
   // For the senders.
   void Greet(Stream& stream, const Verdict& verdict) const;
-  Guest& Seat(Sender& sender, uint32_t number);
+  RemoteSession& Seat(Sender& sender, uint32_t number);
   Tenures& tenures() { return tenures_; }
   KnownGateways& gateways() { return gateways_; }
-  const EncodedChart& chart();
+  const EncodedSlotTable& slot_table();
 
  private:
   Verdict Check(const std::vector<std::string>& login) const;
@@ -52,7 +52,7 @@ class Links {
   KnownGateways gateways_{context_.runtime};
   std::map<std::pair<uint64_t, std::vector<std::string>>, Sender> senders_;  // By their ids and logins.
   std::list<Tunnel> tunnels_;
-  EncodedChart chart_;
+  EncodedSlotTable slot_table_;
   std::optional<std::pair<uint64_t, ControlState>> charted_;
 };
 

@@ -47,7 +47,7 @@ size_t Session::OnInput(const Bytes& input) {
   const bool piece = guard_.OnInput(input.size(), left_over);
   if (!piece && pipeline_.empty()) pipeline_.OnCaughtUp();
   const size_t consumed = Consume(input.view());
-  using enum Door::Stop;
+  using enum AdmissionQueue::Stop;
   const bool waits = stream_ && backlog_ && !OutputFull();
   queue_.OnConsumed(input.size(), consumed,
                     !waits                                              ? kNone
@@ -66,7 +66,7 @@ size_t Session::Consume(std::string_view input) {
   const size_t share = context_.door.Share(kBytesPerTurn);
   size_t consumed = 0;
   while (consumed < input.size() && !closing()) {
-    if (consumed >= std::clamp(overdue, share, share * Door::kRefusalsPerCommand)) Yield();
+    if (consumed >= std::clamp(overdue, share, share * AdmissionQueue::kRefusalsPerCommand)) Yield();
     // The share is served even if it is overdue. Otherwise a node that refused slowly would serve nothing.
     const bool refuses =
         consumed < overdue && (consumed >= share || !pipeline_.has_room() || !context_.backend.accepting());

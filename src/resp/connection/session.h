@@ -92,7 +92,7 @@ class Session final : public StreamHandler, public Occupant {
   Pipeline pipeline_;
   Dispatcher dispatcher_;
   RetryGuard guard_{context_, pipeline_};
-  Door::Queue queue_{context_.door};
+  AdmissionQueue::Queue queue_{context_.door};
 
   Stage stage_ = Stage::kServing;
   Awaits awaits_ = Awaits::kNothing;

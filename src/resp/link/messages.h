@@ -39,10 +39,10 @@ struct Welcome {
   bool knows_gateways = false;  // It heeds a hail's presence. Release 0.5.0 does not.
 };
 
-// Sent about once a second. The answer is a kChart or a kBeat.
+// Sent about once a second. The answer is a kSlotTable or a kBeat.
 struct Hail {
-  uint64_t replies_heard = 0;           // On this link.
-  std::optional<uint64_t> chart_known;  // Asks for the chart, unless it has this digest.
+  uint64_t replies_heard = 0;                // On this link.
+  std::optional<uint64_t> slot_table_known;  // Asks for the slot table, unless it has this digest.
   std::optional<Presence> presence;
   uint64_t roll_call_heard = 0;  // On this link.
   bool wants_sightings = false;  // They come before the answer, if the node can tell yet.
@@ -59,9 +59,9 @@ enum class Kind : uint8_t {
 
   // To the gateway.
   kWelcome = 16,
-  kBeat = 17,   // The node is alive, and works on what it was asked.
-  kChart = 18,  // The body is a Chart, and `mark` its digest.
-  kReply = 19,  // The body is the reply, or is empty for OK.
+  kBeat = 17,       // The node is alive, and works on what it was asked.
+  kSlotTable = 18,  // The body is a SlotTable, and `mark` its digest.
+  kReply = 19,      // The body is the reply, or is empty for OK.
   // The request was not run, and the client's later writes to the slot won't be, until one comes that `kLeads`. The
   // body is the error for the client, should the gateway give up. `code` says why. With kUncertain it may have been
   // run.

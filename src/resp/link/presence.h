@@ -1,7 +1,7 @@
 #pragma once
 
 // What a gateway tells the nodes of itself, so that one which starts with a new folder can learn whether it follows a
-// crash. gateway/crash_search.h has the rule.
+// crash. gateway/quarantine/crash_search.h has the rule.
 
 #include <cstdint>
 #include <string>

@@ -156,8 +156,8 @@ Manifest ManifestOf(const Checkpoint& checkpoint) {
 void ServeRecalls(Peers& peers, const Holder& holder, const Logs& logs) {
   peers.Serve<AskReached>([&holder, &logs](const Process&, const AskReached& ask, Responder<AskReached> respond) {
     const std::optional<Manifest> last = holder.LastManifest(ask.shard);
-    const Reached reached =
-        std::max(logs.ReachedIn(ask.shard), last ? Reached{holder.EpochOf(ask.shard), last->covered} : Reached{});
+    const CommitPoint reached = std::max(logs.ReachedIn(ask.shard),
+                                         last ? CommitPoint{holder.EpochOf(ask.shard), last->covered} : CommitPoint{});
     respond(AskReached::Reply{reached.epoch, reached.index, logs.marks().Of(ask.parties)});
   });
   peers.Serve<RecallManifest>([&holder](const Process&, const RecallManifest& ask, Responder<RecallManifest> respond) {

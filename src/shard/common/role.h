@@ -5,7 +5,6 @@
 
 #include "api/backend.h"
 #include "base/settings.h"
-#include "cluster/cluster_clock.h"
 #include "cluster/control_link.h"
 #include "cluster/features.h"
 #include "cluster/ownership.h"
@@ -14,6 +13,7 @@
 #include "log/wal/identity.h"
 #include "shard/read/read_queue.h"
 #include "store/file_store.h"
+#include "time/cluster_clock.h"
 
 namespace tercet {
 

@@ -67,7 +67,7 @@ void ShardClock::AdvanceMarks() {
   if (wall == 0 || (!wall_held_ && node_.clock.UnsureUpTo() != 0)) return;
   // If the clocks were set back, keys have yet to expire at the times that they had shown.
   forgotten_ = std::min(forgotten_, wall);
-  for (TimeMark& mark : marks_) mark.wall = std::min(mark.wall, wall);
+  for (ClockSample& mark : marks_) mark.wall = std::min(mark.wall, wall);
   const UnixMs last_due = marks_.empty() ? 0 : marks_.back().due;
   if (owed_ms_ > life || now + life >= last_due + life / kMarksInALife)
     marks_.push_back({wall, now, std::max(last_due, now + std::exchange(owed_ms_, life))});
@@ -79,25 +79,25 @@ uint64_t ShardClock::KeepsMs() {
   if (!features::kWallTime.In(node_.control.version())) return 0;
   const uint64_t unmarked = std::max(owed_ms_, InMs(VersionLife(node_.settings)));
   if (marks_.empty()) return unmarked;
-  const TimeMark& last = marks_.back();
+  const ClockSample& last = marks_.back();
   return std::max(unmarked, last.due - std::clamp(Now(), last.measured, last.due));
 }
 
 void ShardClock::Inherit(const Manifest& manifest) {
   owed_ms_ = std::max({owed_ms_, manifest.keeps_ms, InMs(VersionLife(node_.settings))});
   marks_ = manifest.marks;
-  for (TimeMark& mark : marks_) {
+  for (ClockSample& mark : marks_) {
     if (mark.due == 0) mark.due = mark.measured + owed_ms_;
   }
 }
 
 void ShardClock::DropLongerPromises() {
   owed_ms_ = InMs(VersionLife(node_.settings));
-  std::erase_if(marks_, [this](const TimeMark& mark) { return mark.due > mark.measured + owed_ms_; });
+  std::erase_if(marks_, [this](const ClockSample& mark) { return mark.due > mark.measured + owed_ms_; });
 }
 
-std::vector<TimeMark> ShardClock::MarksUpTo(UnixMs measured) const {
-  return {marks_.begin(), std::ranges::upper_bound(marks_, measured, {}, &TimeMark::measured)};
+std::vector<ClockSample> ShardClock::MarksUpTo(UnixMs measured) const {
+  return {marks_.begin(), std::ranges::upper_bound(marks_, measured, {}, &ClockSample::measured)};
 }
 
 // A millisecond counts once it is over, since a deadline may have been set at the very end of another.

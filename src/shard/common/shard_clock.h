@@ -55,7 +55,7 @@ class ShardClock {
   void HoldWall(bool held) { wall_held_ = held; }
   ShardTime Read() { return {Now(), Wall(), forgotten_}; }
   // Those of its marks that hold for any owner whose clock starts at `measured` or later.
-  std::vector<TimeMark> MarksUpTo(UnixMs measured) const;
+  std::vector<ClockSample> MarksUpTo(UnixMs measured) const;
   // For Manifest::keeps_ms.
   uint64_t KeepsMs();
   // Takes over what earlier epochs have promised to expired keys.
@@ -84,8 +84,8 @@ class ShardClock {
   UnixMs last_deadline_ = 0;
   UnixMs logged_wall_ = 0;
   UnixMs forgotten_ = 0;
-  std::vector<TimeMark> marks_;  // Those that are not yet due, oldest first.
-  uint64_t owed_ms_ = 0;         // The longest life that was in force since the last mark.
+  std::vector<ClockSample> marks_;  // Those that are not yet due, oldest first.
+  uint64_t owed_ms_ = 0;            // The longest life that was in force since the last mark.
 };
 
 }  // namespace tercet

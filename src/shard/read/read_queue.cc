@@ -1,9 +1,9 @@
 #include "shard/read/read_queue.h"
 
 #include "base/prefetch.h"
-#include "cluster/cluster_clock.h"
 #include "store/paging.h"
 #include "store/room.h"
+#include "time/cluster_clock.h"
 
 namespace tercet {
 namespace {

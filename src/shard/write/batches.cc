@@ -167,7 +167,7 @@ void Batches::GiveUp(Batch& batch, std::string_view why) {
 
 void Batches::AskSuccessor() {
   if (orphans_.empty() || std::exchange(asking_, true)) return;
-  context_.logs.AskOwner(shard_, life_.Bind([this](const Result<Standing>& standing) {
+  context_.logs.AskOwner(shard_, life_.Bind([this](const Result<EpochStatus>& standing) {
     if (standing) Resolve(standing->placement.epoch, standing->lineage);
     context_.node.runtime.After(kAskAgain, life_.Bind([this] {
       asking_ = false;

@@ -113,7 +113,7 @@ Fate OwnedShard::FateOf(WriteId id, const Moment& since, uint64_t latest_epoch) 
 }
 
 void OwnedShard::AppendInstall(Manifest manifest) {
-  manifest.marks = RemembersExpiredKeys(manifest) ? clock_.MarksUpTo(manifest.time) : std::vector<TimeMark>();
+  manifest.marks = RemembersExpiredKeys(manifest) ? clock_.MarksUpTo(manifest.time) : std::vector<ClockSample>();
   keeps_ms_ = manifest.keeps_ms = clock_.KeepsMs();
   log_.serving()->AppendInstall({.covered = manifest.covered,
                                  .manifest = Bytes(Encode(manifest)),

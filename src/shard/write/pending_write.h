@@ -8,9 +8,9 @@
 
 #include "api/backend.h"
 #include "base/hash.h"
-#include "cluster/clock_check.h"
 #include "shard/write/range_rows.h"
 #include "shard/write/step_back_check.h"
+#include "time/clock_check.h"
 #include "top/top.h"
 
 namespace tercet {

@@ -128,7 +128,7 @@ void RestoreDesk::SetManifestOwner(ManifestOwner* owner) {
 
 bool RestoreDesk::Fenced(const Restoration& restoration) const {
   return std::ranges::any_of(context_.fences.found(), [&](const std::string& path) {
-    return archive::Fence::Parse(path).Binds(restoration.term) && !Contains(restoration.overruled, path);
+    return archive::PromotionFence::Parse(path).Binds(restoration.term) && !Contains(restoration.overruled, path);
   });
 }
 

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/time_of_day.h"
-#include "cluster/cluster_clock.h"
+#include "time/cluster_clock.h"
 
 namespace tercet {
 

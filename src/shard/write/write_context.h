@@ -1,6 +1,5 @@
 #pragma once
 
-#include "cluster/clock_check.h"
 #include "deep/owner/manifest_owner.h"
 #include "scan/scans.h"
 #include "shard/common/outcomes.h"
@@ -13,6 +12,7 @@
 #include "shard/write/site_fences.h"
 #include "shard/write/step_back_check.h"
 #include "shard/write/traffic.h"
+#include "time/clock_check.h"
 #include "top/top.h"
 
 namespace tercet {

@@ -29,7 +29,7 @@ Result<uint64_t> ArchiveOperator::Claim() {
   for (const std::string& name : cluster_.Nodes()) {
     if (const Node* node = cluster_.node(name)) cluster_id = std::max(cluster_id, node->map().cluster_id);
   }
-  return archive::Place::Claim(store_, name_, {cluster_id, cluster_.shape().shards, runtime_.Random()})
+  return archive::Repository::Claim(store_, name_, {cluster_id, cluster_.shape().shards, runtime_.Random()})
       .map([](const auto& place) { return place->label().id; });
 }
 
@@ -57,8 +57,9 @@ Result<std::string> ArchiveOperator::Stop(bool no_standby) {
 }
 
 std::vector<TimeSpan> ArchiveOperator::Times() {
-  const auto catalog =
-      archive::Place::Open(store_, name_).and_then([](const auto& place) { return archive::Catalog::Read(*place); });
+  const auto catalog = archive::Repository::Open(store_, name_).and_then([](const auto& place) {
+    return archive::Catalog::Read(*place);
+  });
   return catalog ? catalog->Times() : std::vector<TimeSpan>();
 }
 
@@ -71,8 +72,9 @@ Result<UnixMs> ArchiveOperator::AwaitPresent(Duration limit) {
   return Fail(Code::kTimeout, "the archive does not reach " + FormatTime(wanted));
 }
 
-Result<ArchiveOperator::Rows> ArchiveOperator::RowsOf(const archive::Place& place,
-                                                      const Result<archive::Moment>& moment, const KeyRange& keys) {
+Result<ArchiveOperator::Rows> ArchiveOperator::RowsOf(const archive::Repository& place,
+                                                      const Result<archive::ArchivedState>& moment,
+                                                      const KeyRange& keys) {
   if (!moment) return Fail(moment.error());
   Rows rows;
   const archive::RowSink sink = [&rows](const Row& row) -> Result<> {
@@ -82,21 +84,21 @@ Result<ArchiveOperator::Rows> ArchiveOperator::RowsOf(const archive::Place& plac
   return archive::ReadAt(place, *moment, {keys}, scratch_, sink, kBufferBytes).map([&rows] { return std::move(rows); });
 }
 
-Result<archive::Moment> ArchiveOperator::Find(const archive::Wish& wish) {
-  return archive::Place::Open(store_, name_).and_then([&](const auto& place) {
-    return archive::Moment::Find(*place, wish);
+Result<archive::ArchivedState> ArchiveOperator::Find(const archive::Wish& wish) {
+  return archive::Repository::Open(store_, name_).and_then([&](const auto& place) {
+    return archive::ArchivedState::Find(*place, wish);
   });
 }
 
 Result<ArchiveOperator::Rows> ArchiveOperator::Export(std::optional<UnixMs> time, const KeyRange& keys) {
-  return archive::Place::Open(store_, name_).and_then([&](const auto& place) {
-    return RowsOf(*place, archive::Moment::Find(*place, {.by_time = true, .time = time, .follows = true}), keys);
+  return archive::Repository::Open(store_, name_).and_then([&](const auto& place) {
+    return RowsOf(*place, archive::ArchivedState::Find(*place, {.by_time = true, .time = time, .follows = true}), keys);
   });
 }
 
 Result<ArchiveOperator::Rows> ArchiveOperator::ExportSnapshot(const std::string& id) {
-  return archive::Place::Open(store_, name_).and_then([&](const auto& place) {
-    return RowsOf(*place, archive::Moment::OfSnapshot(*place, id), {});
+  return archive::Repository::Open(store_, name_).and_then([&](const auto& place) {
+    return RowsOf(*place, archive::ArchivedState::OfSnapshot(*place, id), {});
   });
 }
 
@@ -107,21 +109,21 @@ Result<std::string> ArchiveOperator::TakeSnapshot() {
       cluster_.admin().Follow(
           request, [](const std::string&) {}, done);
     });
-    if (const auto place = archive::Place::Open(store_, name_); place && id)
+    if (const auto place = archive::Repository::Open(store_, name_); place && id)
       std::ignore = archive::NoteGiven(**place, {request.id, *id});
     return id;
   });
 }
 
 Result<> ArchiveOperator::DeleteSnapshot(const std::string& id) {
-  return archive::Place::Open(store_, name_).and_then([&](const auto& place) {
+  return archive::Repository::Open(store_, name_).and_then([&](const auto& place) {
     return archive::DeleteSnapshot(*place, id).map([](bool) {});
   });
 }
 
 std::string ArchiveOperator::Verify() {
   std::string problems;
-  const auto verified = archive::Place::Open(store_, name_).and_then([&](const auto& place) {
+  const auto verified = archive::Repository::Open(store_, name_).and_then([&](const auto& place) {
     return archive::Verify(
         *place, "", [&](const std::string& problem) { problems += problem + "\n"; }, [](const auto&) {});
   });

@@ -5,7 +5,7 @@
 #include <list>
 #include <map>
 
-#include "archive/read/moment.h"
+#include "archive/read/archived_state.h"
 #include "store/file_store.h"
 #include "store/query.h"
 #include "whole/harness/client.h"
@@ -40,7 +40,7 @@ class ArchiveOperator {
   std::vector<TimeSpan> Times();
   // Runs the world until a second that has yet to begin can be read, and returns that.
   Result<UnixMs> AwaitPresent(Duration limit = 60s);
-  Result<archive::Moment> Find(const archive::Wish& wish);
+  Result<archive::ArchivedState> Find(const archive::Wish& wish);
   // With no time it takes the last second of all shards, however far some go on.
   Result<Rows> Export(std::optional<UnixMs> time, const KeyRange& keys = {});
   Result<Rows> ExportSnapshot(const std::string& id);
@@ -48,7 +48,8 @@ class ArchiveOperator {
   std::string Verify();
 
  private:
-  Result<Rows> RowsOf(const archive::Place& place, const Result<archive::Moment>& moment, const KeyRange& keys);
+  Result<Rows> RowsOf(const archive::Repository& place, const Result<archive::ArchivedState>& moment,
+                      const KeyRange& keys);
 
   Cluster& cluster_;
   const std::string name_;

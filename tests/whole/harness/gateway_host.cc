@@ -9,12 +9,12 @@ namespace tercet::whole {
 
 namespace {
 
-class SimLookout final : public gateway::Lookout {
+class SimSocketInspector final : public gateway::SocketInspector {
   size_t Unread(const Stream& stream) override { return sim::Socket::UnreadOutputOf(stream); }
   bool HasInput(const Stream& stream) override { return sim::Socket::InputOf(stream) > 0; }
 };
 
-void KeepTime(Runtime& runtime, const std::shared_ptr<gateway::Fences>& fences) {
+void KeepTime(Runtime& runtime, const std::shared_ptr<gateway::SenderQuarantine>& fences) {
   fences->KeepTime(runtime.Now(), true);
   runtime.After(200ms, [&runtime, fences] { KeepTime(runtime, fences); });
 }
@@ -59,7 +59,7 @@ void GatewayHost::StartThreads() {
   if (options.cluster.empty()) options.cluster = PresentAddresses();
   seeds_ = options.cluster;
   const auto before = std::exchange(shared_, std::make_shared<gateway::Shared>(runtime_.Random()));
-  shared_->lookout = std::make_shared<SimLookout>();
+  shared_->socket_inspector = std::make_shared<SimSocketInspector>();
   if (before) shared_->fences = before->fences;
   for (size_t i = 0; i < options_.threads; ++i) {
     threads_.push_back(std::make_unique<gateway::Gateway>(runtime_, options, shared_));

@@ -27,7 +27,7 @@ Tool::Tool(Cluster& cluster)
       owners_(runtime_, WriteNodes(cluster), kSecret) {}
 
 Tool& Tool::Restore(restore::Restorer::Order order) {
-  const auto place = archive::Place::Open(runtime_.OpenPlace(kPlace), kPlace);
+  const auto place = archive::Repository::Open(runtime_.OpenPlace(kPlace), kPlace);
   if (!place) {
     outcome_ = Fail(place.error());
     return *this;

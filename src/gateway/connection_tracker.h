@@ -1,0 +1,185 @@
+#pragma once
+
+#include "gateway/connection_state.h"
+#include "gateway/request_queue.h"
+
+namespace tercet::gateway {
+
+// Follows one connection's calls, and when it ends fences only what its library can still repeat or continue:
+//
+//  - the keys of the unfinished call's writes that may have reached a node, if the client may lack a reply of it;
+//  - its watch and its open MULTI, unless the client has closed in order with every reply read.
+//
+// A client that has sent QUIT, or that hangs up within 100 ms of its call's start, repeats nothing. It has cancelled
+// the call or died, since no library is assumed to time out so soon and then send again.
+//
+// A pipeline may be written in pieces, each answered before the next comes, and a proxy or another machine takes
+// replies that the client has yet to read. So a call is taken to go back 5 to 10 s, unless its library's habits show
+// its start.
+//
+// Between a hang-up and that verdict, the sender's other connections must wait. They do so first for the
+// SocketInspector, and then for a doubt among the SenderQuarantine.
+class ConnectionTracker {
+ public:
+  // How things stand with the connection.
+  struct Flow {
+    bool answered = false;  // All commands that were taken are, and the replies are with the kernel.
+    bool consumed = false;  // All input that was read is.
+    bool paused = false;
+    bool closing = false;  // No more commands will be taken.
+  };
+  enum class End : uint8_t { kClosed, kFailed, kHandedOn };
+  // What the client has learnt on this connection. Each includes those before it.
+  enum class Knowledge : uint8_t {
+    kNothing,
+    kHasWritten,   // Or has tried to.
+    kOfLostMulti,  // An earlier connection's MULTI is over. It may still trust a watch.
+    kOfLostWatch,
+  };
+
+  // `stream` must last until OnEnd.
+  ConnectionTracker(Context& context, SessionId session, const ConnectionState& state, const Stream& stream,
+                    const resp::Client& client, RequestQueue& orders, Function<Unfinished()> unfinished);
+  ConnectionTracker(const ConnectionTracker&) = delete;
+  ConnectionTracker& operator=(const ConnectionTracker&) = delete;
+
+  uint64_t client() const { return client_.id; }
+  const Sender& sender() const { return sender_; }
+  Instant opened_at() const { return opened_at_; }
+  // Since then the client has been owed a reply.
+  Instant call_began_at() const { return call_began_at_; }
+  bool may_be_gone() const { return hung_up() && peer_ != Peer::kReadsOn; }
+  // It has long waited too, so its library may have sent the rest of its input elsewhere, and that must not run.
+  bool deserted() const { return deserted_; }
+  // Nothing that it is owed can reach it any more.
+  bool gone() const { return deserted_ && peer_ == Peer::kClosed; }
+  // Whether a client that has hung up has only closed its sending side, as far as can be told.
+  bool ReadsOn() const;
+  // Whether it is known, after a hang-up, if the client gets its replies.
+  bool settled() const { return !wrote() || peer_ != Peer::kHungUp; }
+  // Its socket has just vanished, and a reset may yet show that replies were unread.
+  bool AwaitsReset() const;
+  // Whether input must be read though it can't be run, so that its end is seen.
+  bool listening() const { return stalled_; }
+  // Whether it must wait for that.
+  bool Hesitates() const { return context_.now < listens_until_; }
+
+  bool Knows(Knowledge knowledge) const { return known_ >= knowledge; }
+  void Learn(Knowledge knowledge) { known_ = std::max(known_, knowledge); }
+  // The client learns from a refusal only once its call is over, or the refusal is old and has been read.
+  void OnRefused(Knowledge knowledge);
+
+  // At least how many of its replies the client has read.
+  std::optional<uint64_t> RepliesRead() const;
+
+  // Returns whether that changes the sender.
+  bool SetUser(std::string_view user);
+  // The connection has had `received` bytes, and was `at_rest` before the latest of those.
+  void OnInput(uint64_t received, bool at_rest);
+  void OnQuit() { stake_ = Stake::kNothing; }
+  void OnHangUp(const Flow& flow);
+  // Call the first after each step, and the second ten times a second.
+  void Watch(const Flow& flow);
+  void Tick(const Flow& flow);
+  // Call it before input that has waited is run.
+  void OnResume(const Flow& flow);
+  void OnEnd(const Flow& flow, End end);
+  // Call the first before the second, if the connection leaves whole.
+  void ForgetIfRested(const Flow& flow);
+  Remains Export();
+
+ private:
+  // Less than a library's buffer, and than the first packet of a piece that fills it.
+  static constexpr size_t kLeastPiece = 1 * kKiB;
+
+  enum class Peer : uint8_t {
+    kConnected,
+    kServed,   // It has closed in order, with every reply read.
+    kHungUp,   // It is owed replies, and may have closed only its sending side.
+    kReadsOn,  // That is so.
+    kGaveUp,   // It hung up long after it had sent, though a proxy may still read for it.
+    kClosed,
+  };
+  // What is left to fence.
+  enum class Stake : uint8_t { kNothing, kWrites, kWritesAndTransaction };
+  // What input is that finds the connection at rest.
+  enum class Seam : uint8_t { kNewCall, kEither, kSameCall };
+  struct Refusal {
+    Instant at;
+    uint64_t orders = 0;                     // Up to its own.
+    Knowledge own = Knowledge::kNothing;     // What it teaches,
+    Knowledge in_all = Knowledge::kNothing;  // and what the later ones do too.
+  };
+
+  bool hung_up() const { return peer_ != Peer::kConnected; }
+  bool owed() const { return peer_ > Peer::kServed; }
+  bool wrote() const { return stake_ != Stake::kNothing && !requests_.written().empty(); }
+  bool cancels() const { return context_.now < cancels_until_; }
+  uint64_t Replies() const { return requests_.written_replies().for_client; }
+  bool Pipelines() const { return piece_bytes_ >= kLeastPiece; }
+  Seam FindSeam(uint64_t bytes) const;
+  void AgeKeys(Duration rest);
+  std::optional<FarEnd> Look() const;
+  // Both are false where the kernel can't tell.
+  bool HasUnread() const { return !Look().value_or(FarEnd()).has_read_all(); }
+  bool HasReadAll() const { return Look().value_or(FarEnd{.reset = true}).has_read_all(); }
+  // The client has read all the replies that have left.
+  void OnReadAll(const Flow& flow);
+  void LookForLostReplies();
+  bool FindsHangUp(bool thoroughly) const;
+  void LookAfterHangUp(const Flow& flow);
+  bool MayLackReplies(const Flow& flow, End end);
+  // Returns the origin for its fence.
+  Instant JudgeReset();
+  Sender SenderOfWrites() const;
+  void Fence(bool writes, Instant origin = Instant::max());
+  SenderQuarantine::SlowCall AsSlowCall() const;
+  void ProlongFences();
+  void KeepDoubt(bool has_input, uint64_t question);
+  void WithdrawDoubt();
+
+  Context& context_;
+  SenderQuarantine& quarantine_;
+  SocketInspector& socket_inspector_;
+  const SessionId session_;
+  const resp::Client& client_;
+  const Stream* stream_;
+  RequestQueue& requests_;
+  Function<Unfinished()> unfinished_;
+  Sender sender_;
+  const Instant opened_at_;
+  std::shared_ptr<void> watched_;  // By the SocketInspector, until a hang-up shows among the fences.
+  SenderQuarantine::Fence* doubt_ = nullptr;
+  uint64_t doubted_orders_ = 0;
+
+  Peer peer_ = Peer::kConnected;
+  Stake stake_ = Stake::kWritesAndTransaction;
+  Knowledge known_;
+  std::optional<Refusal> refusal_;  // The first that the client has yet to learn from.
+
+  uint64_t received_ = 0;
+  uint64_t piece_bytes_;  // Since the last rest.
+  uint64_t replies_ = 0;
+  uint64_t replies_at_hang_up_ = 0;
+  std::optional<uint64_t> replies_while_reading_;  // After that.
+  Instant call_began_at_;
+  Instant cancels_until_;
+  Instant old_input_until_;  // What is read until then may have waited for long.
+  Instant moved_at_;         // A call began, or a reply left.
+  Instant aged_at_;
+  Instant input_at_;
+  Instant prolonged_at_;
+  Instant hung_up_at_;
+  Instant listens_until_;
+  Instant sounded_at_;
+  size_t undelivered_ = 0;            // As it was then.
+  bool local_ = false;                // The kernel describes the client's socket.
+  bool read_all_ = false;             // A tick has seen that since its last input.
+  bool older_precede_pause_ = false;  // The older written keys came before a long rest.
+  bool many_users_ = false;           // The written keys are not all of one user.
+  bool stalled_ = false;              // It has waited long enough to give up.
+  bool cut_off_ = false;  // Its machine has stopped acknowledging replies, so a hang-up would not arrive either.
+  bool deserted_ = false;
+};
+
+}  // namespace tercet::gateway

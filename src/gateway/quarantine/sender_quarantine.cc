@@ -1,0 +1,365 @@
+#include "gateway/quarantine/sender_quarantine.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace tercet::gateway {
+namespace {
+
+using Fence = SenderQuarantine::Fence;
+using Kind = SenderQuarantine::Kind;
+
+static_assert(sizeof(SenderQuarantine::Table) == 1'718'400, "release 0.5.0 maps it too");
+
+// The first places are one for each kind, and hold for every sender what has found no room.
+constexpr size_t kOverflows = 5;
+// One place in this many is for doubts, and no other, so that a crowd of them displaces no fence.
+constexpr size_t kPlacesPerDoubt = 3;
+// One sender's fences of such a span share a place, so that it can't use up the others'.
+constexpr Duration kSharedFor = 1s;
+constexpr Duration kLongestTick = 1s;
+
+// Returns what it was.
+template <class T>
+T RaiseTo(std::atomic<T>& value, T least) {
+  T seen = value;
+  while (seen < least && !value.compare_exchange_weak(seen, least)) continue;
+  return seen;
+}
+
+void CountDown(std::atomic<uint32_t>& count) {
+  for (uint32_t seen = count; seen > 0 && !count.compare_exchange_weak(seen, seen - 1);) continue;
+}
+
+template <class T>
+void LowerTo(std::atomic<T>& value, T most) {
+  for (T seen = value; seen > most && !value.compare_exchange_weak(seen, most);) continue;
+}
+
+// The cell that has the key, or else the free one where it belongs. Null if there is neither.
+std::atomic<KeyHash>* CellOf(SenderQuarantine::Detail& detail, KeyHash key) {
+  for (size_t step = 0; step < detail.keys.size(); ++step) {
+    std::atomic<KeyHash>& cell = detail.keys[(key / 2 + step) % detail.keys.size()];
+    if (const KeyHash seen = cell; seen == 0 || seen == key) return &cell;
+  }
+  return nullptr;
+}
+
+// Widens the most similar of the others that are only remembered, so that it covers this one too, which is claimed.
+bool Fold(const Fence& fence, std::span<Fence> others, Instant time) {
+  const auto takes = [&](const Fence& other) {
+    return other.kind == fence.kind && other.until.load() <= time && time < other.forgotten_at();
+  };
+  const auto distance = [&fence](const Fence& other) {
+    return std::tuple(other.host != fence.host, other.user != fence.user, other.program != fence.program,
+                      std::chrono::abs(other.until.load() - fence.until.load()));
+  };
+  Fence* kin = nullptr;
+  for (Fence& other : others) {
+    if (!other.claimed && takes(other) && (kin == nullptr || distance(other) < distance(*kin))) kin = &other;
+  }
+  if (kin == nullptr || kin->claimed.exchange(true)) return false;
+  const bool folds = takes(*kin);
+  if (folds) {
+    for (const auto part : {&Fence::host, &Fence::user, &Fence::program, &Fence::image, &Fence::stamp}) {
+      if (kin->*part != fence.*part) kin->*part = 0;
+    }
+    kin->opened = std::min(kin->opened.load(), fence.opened.load());
+    kin->raised = std::min(kin->raised.load(), fence.raised.load());
+    RaiseTo(kin->until, fence.until.load());
+    kin->AwaitWarnings(fence.unwarned);
+    for (size_t i = 0; i < fence.slots.size(); ++i) kin->slots[i] |= fence.slots[i];
+  }
+  kin->claimed = false;
+  return folds;
+}
+
+}  // namespace
+
+bool SenderQuarantine::Fence::MayBeOf(const Sender& sender) const {
+  const auto may_equal = [](uint64_t one, uint64_t other) { return one == other || one == 0 || other == 0; };
+  return may_equal(host, sender.host) && may_equal(user, sender.user) && may_equal(program, sender.program);
+}
+
+Instant SenderQuarantine::Fence::forgotten_at() const {
+  const Kind now = kind;
+  if (now == Kind::kNone) return Instant::min();
+  return until.load() + (now == Kind::kDoubt ? Duration() : now == Kind::kWrote ? kLongestCall : kLongestThought);
+}
+
+void SenderQuarantine::Fence::OnWarned(bool keyless) { CountDown(keyless ? unwarned_keyless : unwarned); }
+
+void SenderQuarantine::Fence::AwaitWarnings(uint32_t connections) {
+  unwarned += connections;
+  unwarned_keyless += connections;
+}
+
+SenderQuarantine::Detail* SenderQuarantine::DetailOf(const Fence& fence) const {
+  Detail& detail = details_->of_fences[&fence - table_->fences.data()];
+  return fence.stamp != 0 && fence.stamp == detail.stamp && fence.client == detail.client ? &detail : nullptr;
+}
+
+bool SenderQuarantine::Covers(const Fence& fence, KeyHash key) const {
+  Detail* detail = DetailOf(fence);
+  if (detail == nullptr || detail->key_count > kMostKeys) return true;
+  const std::atomic<KeyHash>* cell = CellOf(*detail, key);
+  return cell == nullptr || *cell == key;
+}
+
+bool SenderQuarantine::CoversOnly(const Fence& fence, std::span<const KeyHash> keys) const {
+  const Detail* detail = DetailOf(fence);
+  return detail != nullptr && detail->key_count <= kMostKeys &&
+         std::ranges::count_if(keys, [&](KeyHash key) { return Covers(fence, key); }) >= detail->key_count;
+}
+
+void SenderQuarantine::Add(Fence& fence, std::span<const Slot> slots, std::span<const KeyHash> keys) {
+  Detail* detail = slots.empty() ? nullptr : DetailOf(fence);
+  if (detail != nullptr && keys.empty()) detail->key_count = kMostKeys + 1;
+  for (size_t i = 0; detail != nullptr && i < keys.size() && detail->key_count <= kMostKeys;) {
+    std::atomic<KeyHash>* cell = CellOf(*detail, keys[i]);
+    KeyHash seen = 0;
+    if (cell == nullptr || cell->compare_exchange_strong(seen, keys[i])) ++detail->key_count;
+    if (seen == 0 || seen == keys[i]) ++i;  // Otherwise another thread has taken the cell.
+  }
+  for (const Slot slot : slots) {
+    if (slot >= kSlotCount) std::ranges::fill(fence.slots, UINT64_MAX);
+    if (!fence.Has(slot)) fence.slots[slot / 64] |= uint64_t{1} << (slot % 64);
+  }
+}
+
+void SenderQuarantine::OnRefused(const Fence& fence, Instant now) {
+  if (Detail* detail = DetailOf(fence)) detail->refused_at = now;
+}
+
+Instant SenderQuarantine::OriginOfRefusals(const Sender& sender, Instant since) const {
+  Instant origin = Instant::max();
+  for (const Fence& fence : all()) {
+    const Detail* detail = fence.kind > Kind::kDoubt && fence.MayBeOf(sender) ? DetailOf(fence) : nullptr;
+    if (detail != nullptr && detail->refused_at.load() >= since) origin = std::min(origin, detail->origin.load());
+  }
+  return origin;
+}
+
+void SenderQuarantine::MoveOpen(Kind kind, std::optional<Slot> from, std::optional<Slot> to) {
+  auto* counts = kind == Kind::kWatched ? table_->open_watches.data() : details_->open_multis.data();
+  if (kind == Kind::kInMulti && !has_seen_open_multi()) table_->has_seen_open_multi = true;
+  if (to) ++counts[*to];
+  if (from) CountDown(counts[*from]);
+}
+
+void SenderQuarantine::OnCrash(Instant now, bool forgotten) {
+  const Remains anybody{.name = "every client, after a crash"};
+  const auto fence = [&](Kind kind, std::span<std::atomic<uint32_t>> counts) {
+    std::vector<Slot> slots;
+    uint32_t open = 0;
+    for (size_t slot = 0; slot < counts.size(); ++slot) {
+      const uint32_t count = counts[slot].exchange(0);
+      if (count > 0) slots.push_back(static_cast<Slot>(slot));
+      open += count;
+    }
+    if (forgotten) slots = {kSlotCount};
+    if (!slots.empty()) Raise(kind, {anybody, now, now, open}, slots);
+  };
+  if (forgotten) table_->has_seen_open_multi = true;
+  fence(Kind::kWatched, table_->open_watches);
+  fence(Kind::kInMulti, details_->open_multis);
+}
+
+bool SenderQuarantine::Raise(const Remains& remains, Instant now, bool cut_off, Instant origin) {
+  const Unfinished& begun = remains.unfinished;
+  Cause cause{remains, now, std::min(origin, now)};
+  if (!remains.written.empty()) Raise(Kind::kWrote, cause, remains.written, remains.written_keys);
+  cause.unwarned = cut_off ? 1 : 0;
+  if (begun.watched_slot) Raise(Kind::kWatched, cause, {&*begun.watched_slot, 1}, begun.watched);
+  if (begun.multi_slot) Raise(Kind::kInMulti, cause, {&*begun.multi_slot, 1});
+  return !remains.written.empty() || begun.watched_slot || begun.multi_slot;
+}
+
+void SenderQuarantine::Raise(Kind kind, const Cause& cause, std::span<const Slot> slots,
+                             std::span<const KeyHash> keys) {
+  const auto& [remains, now, origin, unwarned] = cause;
+  const Instant opened{Duration(remains.opened_ns)};
+  for (Fence& fence : all()) {
+    if (fence.kind != kind || now - fence.raised.load() >= kSharedFor || !fence.IsOf(remains.sender)) continue;
+    Detail* detail = DetailOf(fence);
+    // Sharing must cost neither of the two its keys.
+    if (detail == nullptr ||
+        (keys.empty() ? detail->key_count <= kMostKeys : detail->key_count + keys.size() > kMostKeys))
+      continue;
+    Add(fence, slots, keys);
+    fence.AwaitWarnings(unwarned);
+    LowerTo(fence.opened, opened);
+    LowerTo(detail->origin, origin);
+    RaiseTo(fence.until, now + kLength);
+    ++table_->version;
+    return;
+  }
+  Fence* fence = Claim(kind, remains.sender, 0, now);
+  if (fence == nullptr) {
+    fence = &Overflow(kind, remains.sender, now);
+  } else if (Detail* detail = DetailOf(*fence)) {
+    fence->opened = opened;
+    detail->origin = origin;
+    for (size_t i = 0; i < detail->name.size(); ++i) detail->name[i] = i < remains.name.size() ? remains.name[i] : '\0';
+  }
+  Add(*fence, slots, keys);
+  fence->AwaitWarnings(unwarned);
+  Publish(*fence, kind);
+}
+
+SenderQuarantine::Fence& SenderQuarantine::Overflow(Kind kind, const Sender& sender, Instant now) {
+  auto& fences = table_->fences;
+  const auto kin = std::ranges::find_if(fences, [&](const Fence& fence) {
+    return fence.kind == kind && fence.host == sender.host && fence.user == sender.user &&
+           fence.until.load() > now + kLongestTick;
+  });
+  Fence& fence = kin != fences.end() ? *kin : fences[static_cast<size_t>(kind)];
+  RaiseTo(fence.until, now + kLength);
+  fence.program = fence.image = fence.stamp = 0;
+  fence.opened = Instant();
+  return fence;
+}
+
+Instant SenderQuarantine::LatestEnd(const Fence& fence, const SlowCall& call, Instant now) const {
+  if (fence.kind != Kind::kWrote || TimeAt(now) >= fence.until.load() ||
+      call.began < fence.raised.load() - kLongestWait || !fence.MayBeOf(call.sender)) {
+    return Instant::min();
+  }
+  const Instant began = std::max(fence.raised.load(), details_->resumed_at.load());
+  return call.in_outage ? now + kLength : std::min(now + kLength, began + kLongestCall);
+}
+
+// Calls that wait side by side add their time once.
+void SenderQuarantine::Prolong(const SlowCall& call, Slot slot, Instant since, Instant now) {
+  for (Fence& fence : all()) {
+    const Instant latest = LatestEnd(fence, call, now);
+    if (latest == Instant::min() || !(call.in_outage || fence.Has(slot))) continue;
+    const Instant from = std::max({since, fence.raised.load(), RaiseTo(fence.stood_until, now)});
+    if (from >= now) continue;
+    const auto longer = [&](Instant until) { return std::max(until, std::min(until + (now - from), latest)); };
+    for (Instant seen = fence.until; !fence.until.compare_exchange_weak(seen, longer(seen));) continue;
+  }
+}
+
+void SenderQuarantine::Restart(const SlowCall& call, Instant now) {
+  for (Fence& fence : all()) RaiseTo(fence.until, LatestEnd(fence, call, now));
+}
+
+std::map<std::string, SenderQuarantine::Tally> SenderQuarantine::Standing(Instant now) const {
+  std::map<std::string, Tally> standing;
+  for (const Fence& fence : all()) {
+    if (fence.kind <= Kind::kDoubt || now >= fence.until.load()) continue;
+    const Detail* detail = DetailOf(fence);
+    std::string name = detail != nullptr ? std::string(detail->name.begin(), detail->name.end()) : "unnamed clients";
+    Tally& tally = standing[name.substr(0, name.find('\0'))];
+    ++tally.fences;
+    if (detail != nullptr) tally.refused_at = std::max(tally.refused_at, detail->refused_at.load());
+  }
+  return standing;
+}
+
+// A fence that is only remembered makes way if there is no other place: one of the same sender, or else the one that
+// spans the least time, so that none grows for ever.
+SenderQuarantine::Fence* SenderQuarantine::Claim(Kind kind, const Sender& sender, uint64_t client, Instant now) {
+  const Instant time = TimeAt(now);
+  const auto over = [time](const Fence& fence) { return fence.kind == Kind::kNone || fence.until.load() <= time; };
+  const auto worth = [&sender](const Fence& fence) {
+    return std::pair(!fence.IsOf(sender), fence.until.load() - fence.raised.load());
+  };
+  std::array<bool, kOverflows> lone{};  // By kind: there is no other to fold it into.
+  for (;;) {
+    Fence* best = nullptr;
+    for (size_t i = kOverflows; i < kMost && (best == nullptr || best->forgotten_at() > time); ++i) {
+      Fence& fence = table_->fences[i];
+      if ((i % kPlacesPerDoubt == 0) != (kind == Kind::kDoubt) || fence.claimed || !over(fence)) continue;
+      if (lone[static_cast<size_t>(fence.kind.load())] && time < fence.forgotten_at()) continue;
+      if (best == nullptr || fence.forgotten_at() <= time || worth(fence) < worth(*best)) best = &fence;
+    }
+    if (best == nullptr) return nullptr;
+    Fence& fence = *best;
+    if (fence.claimed.exchange(true)) continue;
+    if (!over(fence)) {
+      fence.claimed = false;
+      continue;
+    }
+    if (time < fence.forgotten_at() && !Fold(fence, std::span(table_->fences).subspan(kOverflows), time)) {
+      lone[static_cast<size_t>(fence.kind.load())] = true;
+      fence.claimed = false;
+      continue;
+    }
+    ++table_->version;  // So a quarantine check that misses this one sees the wider one.
+    fence.kind = Kind::kNone;
+    fence.has_input = false;
+    fence.unwarned = fence.unwarned_keyless = 0;
+    fence.host = sender.host;
+    fence.user = sender.user;
+    fence.program = sender.program;
+    fence.raised = fence.stood_until = now;
+    fence.until = now + kLength;
+    fence.image = fence.answered = 0;
+    for (std::atomic<uint64_t>& word : fence.slots) word.store(0, std::memory_order_relaxed);
+    const size_t index = best - table_->fences.data();
+    Detail& detail = details_->of_fences[index];
+    for (std::atomic<KeyHash>& key : detail.keys) key.store(0, std::memory_order_relaxed);
+    detail.key_count = 0;
+    detail.refused_at = Instant();
+    fence.client = detail.client = client;
+    fence.stamp = detail.stamp = ++details_->stamps;
+    RaiseTo(table_->used, index + 1);
+    return best;
+  }
+}
+
+void SenderQuarantine::Publish(Fence& fence, Kind kind) {
+  fence.kind = kind;
+  fence.claimed = false;
+  ++table_->version;
+}
+
+SenderQuarantine::Fence* SenderQuarantine::PostDoubt(const Sender& sender, uint64_t client, Instant now) {
+  Fence* doubt = Claim(Kind::kDoubt, sender, client, now);
+  if (doubt != nullptr) Publish(*doubt, Kind::kDoubt);
+  return doubt;
+}
+
+bool SenderQuarantine::Renew(Fence& doubt, uint64_t client, Instant now) {
+  if (doubt.client != client) return false;
+  if (doubt.until.exchange(now + kLength) <= now) ++table_->version;
+  return true;
+}
+
+void SenderQuarantine::Withdraw(Fence& doubt, uint64_t client) {
+  if (Kind kind = Kind::kDoubt; doubt.client == client) doubt.kind.compare_exchange_strong(kind, Kind::kNone);
+}
+
+void SenderQuarantine::KeepTime(Instant now, bool serves) {
+  const Instant last = table_->kept_at;
+  if (!serves || now - last > kLongestTick) {
+    // After a reboot, the clock has begun again. A crash that still matters has left its marker.
+    const bool rebooted = !serves && now < last;
+    if (rebooted) refuse_writes_until = Instant();
+    for (Fence& fence : all()) {
+      if (fence.kind != Kind::kDoubt && fence.until.load() > last) {
+        fence.until = now + kLength;
+        if (!serves) fence.opened = fence.raised = fence.stood_until = Instant();
+      } else if (rebooted) {
+        fence.kind = Kind::kNone;
+        fence.until = fence.stood_until = Instant();
+      }
+    }
+    details_->resumed_at = now;
+    ++table_->version;
+  }
+  table_->kept_at = now;
+  for (Fence& fence : std::span(table_->fences).first(kOverflows)) {
+    const Instant until = fence.until;
+    if (fence.kind == Kind::kNone || now < fence.forgotten_at()) continue;
+    std::ranges::fill(fence.slots, 0);
+    fence.unwarned = fence.unwarned_keyless = 0;
+    if (fence.until.load() != until) std::ranges::fill(fence.slots, UINT64_MAX);  // One was raised meanwhile.
+  }
+}
+
+Instant SenderQuarantine::TimeAt(Instant now) const { return std::min(now, table_->kept_at.load() + kLongestTick); }
+
+}  // namespace tercet::gateway

@@ -1,0 +1,195 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <map>
+#include <memory>
+#include <span>
+
+#include "base/units.h"
+#include "gateway/quarantine/remains.h"
+#include "gateway/quarantine/written_keys.h"
+
+namespace tercet::gateway {
+
+// What the senders of connections that have ended badly, or may have, must not do on another connection: write the
+// same keys again, or go on with half of a transaction. journal/sender-fence.md has the reasons for each rule.
+//
+// Any thread may use it, and a gateway's processes share it in two files, so none may hold a lock that another waits
+// for.
+class SenderQuarantine {
+ public:
+  // Stock libraries connect again, and send again what was not answered, within this time.
+  static constexpr Duration kLength = 10s;
+  // A call that began under a fence stays under it for this long, since it may be a long repeat. Slow calls keep a
+  // fence for no longer either, unless they wait for an outage.
+  static constexpr Duration kLongestCall = 60s;
+  // A connection that opened under one stays so for this long, until it is warned, since it may continue a transaction.
+  static constexpr Duration kLongestThought = 600s;
+  // A call may begin, or a connection open, while the end of another is still being judged. Writes wait this long for
+  // a client that may be gone, and until the deadline for a thread that is only busy.
+  static constexpr Duration kLongestWait = 2s;
+  static constexpr uint64_t kNoQuestion = 1;
+  static constexpr size_t kMost = 768;
+
+  enum class Kind : uint8_t {
+    kNone,
+    kDoubt,  // The connection is still open, but its client may have given up. Its thread must be asked.
+    kWrote,
+    kWatched,
+    kInMulti,
+  };
+
+  struct Fence {
+    bool IsOf(const Sender& sender) const {
+      return host == sender.host && user == sender.user && program == sender.program;
+    }
+    bool MayBeOf(const Sender& sender) const;
+    bool Has(Slot slot) const { return (slots[slot / 64 % slots.size()] >> (slot % 64) & 1) != 0; }
+    // When it stops mattering to anybody.
+    Instant forgotten_at() const;
+    // A connection has had its first call refused by it.
+    void OnWarned(bool keyless);
+    void AwaitWarnings(uint32_t connections);
+
+    std::atomic<bool> claimed;  // It is being filled in.
+    std::atomic<Kind> kind;
+    std::atomic<bool> has_input;  // For a doubt: the connection may yet write any key.
+    // For a watch or a MULTI: how many connections were cut off, less those that have been warned since. A library may
+    // connect again only for its next call, so until this is zero it holds for connections that open however late.
+    std::atomic<uint32_t> unwarned;
+    std::atomic<uint32_t> unwarned_keyless;  // The same, for transactions with no key.
+    std::atomic<uint64_t> host;
+    std::atomic<uint64_t> user;
+    std::atomic<uint64_t> program;
+    std::atomic<uint64_t> image;  // Zero, unless release 0.5.0 has raised it.
+    std::atomic<Instant> opened;  // The connection was.
+    std::atomic<Instant> raised;
+    std::atomic<Instant> until;
+    std::atomic<Instant> stood_until;  // Its time last stood still until then.
+    std::atomic<uint64_t> stamp;       // See Detail.
+    std::atomic<uint64_t> client;      // For a doubt.
+    std::atomic<uint64_t> answered;    // For a doubt: its client was still there after this question, unless zero.
+    std::array<std::atomic<uint64_t>, kSlotCount / 64> slots;
+  };
+
+  // Narrows the fence of the same index to some keys, while both have the same stamp and client. Whoever widens a fence
+  // without naming keys changes one of those, and so does release 0.5.0. The fence then covers its slots whole.
+  struct Detail {
+    std::atomic<uint64_t> stamp;
+    std::atomic<uint64_t> client;
+    std::atomic<Instant> origin;  // When it was raised, or the first fence whose refusals may have led to it.
+    std::atomic<Instant> refused_at;
+    std::atomic<uint32_t> key_count;                           // Above kMostKeys, its slots count whole.
+    std::array<std::atomic<KeyHash>, kMostKeys * 5 / 4> keys;  // A hash table with linear probing.
+    std::array<std::atomic<char>, 64> name;                    // As in Remains.
+  };
+
+  // Each of these is a file, and is empty when all zeros. If its layout changes, so must that file's name. The first is
+  // as release 0.5.0 has it, so that processes of both releases obey each other's fences.
+  struct Table {
+    std::atomic<Instant> refuse_writes_until;
+    std::atomic<uint64_t> version;
+    std::atomic<size_t> used;
+    std::atomic<bool> has_seen_open_multi;
+    alignas(64) std::atomic<uint64_t> questions;
+    std::atomic<Instant> kept_at;
+    std::array<Fence, kMost> fences;
+    std::array<std::atomic<uint32_t>, kSlotCount> open_watches;
+  };
+  struct Details {
+    std::atomic<uint64_t> stamps;
+    std::atomic<Instant> resumed_at;  // The fences last began anew then.
+    std::array<Detail, kMost> of_fences;
+    std::array<std::atomic<uint32_t>, kSlotCount + 1> open_multis;
+  };
+
+  explicit SenderQuarantine(std::shared_ptr<Table> table = std::make_shared<Table>(),
+                            std::shared_ptr<Details> details = std::make_shared<Details>())
+      : refuse_writes_until(table->refuse_writes_until), table_(std::move(table)), details_(std::move(details)) {}
+
+  // Returns whether there was anything to fence. A connection was `cut_off` unless its client has closed it.
+  bool Raise(const Remains& remains, Instant now, bool cut_off = false, Instant origin = Instant::max());
+  // Requires: the fence has the key's slot.
+  bool Covers(const Fence& fence, KeyHash key) const;
+  // Whether it is known to cover no key but these. Requires: they differ.
+  bool CoversOnly(const Fence& fence, std::span<const KeyHash> keys) const;
+  void OnRefused(const Fence& fence, Instant now);
+  // The earliest origin of the fences that have refused this sender since then. Instant::max() if there are none.
+  Instant OriginOfRefusals(const Sender& sender, Instant since) const;
+
+  // Counts a watch or a MULTI at another slot, or none.
+  void MoveOpen(Kind kind, std::optional<Slot> from, std::optional<Slot> to);
+  // Fences those that were open, for every sender. If the crashed gateway's files are `forgotten`, any may have been.
+  void OnCrash(Instant now, bool forgotten = false);
+  // Whether a client has ever paused inside MULTI. Unlike the counts, this outlasts a power cut.
+  bool has_seen_open_multi() const { return table_->has_seen_open_multi; }
+
+  // A library that is kept waiting has yet to get to its repeat. So the fences for writes under which a call began
+  // stand still while it waits, and begin anew if it is given up.
+  struct SlowCall {
+    Sender sender;
+    Instant began;
+    bool in_outage = false;
+  };
+  // Unless it is in an outage, only for the fences that have the slot.
+  void Prolong(const SlowCall& call, Slot slot, Instant since, Instant now);
+  void Restart(const SlowCall& call, Instant now);
+
+  struct Tally {
+    size_t fences = 0;
+    Instant refused_at;
+  };
+  // Those that stand, by their senders' names.
+  std::map<std::string, Tally> Standing(Instant now) const;
+
+  // A doubt lapses unless it is renewed within kLength, as its process may have died. Null if there is no room.
+  Fence* PostDoubt(const Sender& sender, uint64_t client, Instant now);
+  // Adds what was written.
+  void Widen(Fence& doubt, const Remains& remains) { Add(doubt, remains.written, remains.written_keys); }
+  // These two do nothing, and the first returns false, if it has lapsed and its place has been taken.
+  bool Renew(Fence& doubt, uint64_t client, Instant now);
+  static void Withdraw(Fence& doubt, uint64_t client);
+  // Asks the threads of all doubts to look at their clients. Returns the question's number.
+  uint64_t Ask() { return kNoQuestion + ++table_->questions; }
+  uint64_t questions() const { return kNoQuestion + table_->questions; }
+
+  // The process that accepts clients calls this several times a second. Libraries can repeat nothing while none does,
+  // or while it can't `serve` them, so the fences begin anew after such a time.
+  void KeepTime(Instant now, bool serves);
+  // The time by which fences end.
+  Instant TimeAt(Instant now) const;
+
+  // It rises with each new fence.
+  uint64_t version() const { return table_->version; }
+  std::span<Fence> all() const { return {table_->fences.data(), table_->used}; }
+
+  // Until then, no write is sent: a library may be repeating what a crashed gateway had sent.
+  std::atomic<Instant>& refuse_writes_until;
+
+ private:
+  struct Cause {
+    const Remains& remains;
+    Instant now;
+    Instant origin;
+    uint32_t unwarned = 0;
+  };
+
+  // Null if the fence has none.
+  Detail* DetailOf(const Fence& fence) const;
+  // With no keys, the slots count whole. kSlotCount stands for all.
+  void Add(Fence& fence, std::span<const Slot> slots, std::span<const KeyHash> keys);
+  void Raise(Kind kind, const Cause& cause, std::span<const Slot> slots, std::span<const KeyHash> keys = {});
+  // Until when the call may keep the fence. Instant::min() if it has nothing to do with it.
+  Instant LatestEnd(const Fence& fence, const SlowCall& call, Instant now) const;
+  // For a sender that has found no place: one of its user, which then holds for all programs, or else one for
+  // everybody.
+  Fence& Overflow(Kind kind, const Sender& sender, Instant now);
+  Fence* Claim(Kind kind, const Sender& sender, uint64_t client, Instant now);
+  void Publish(Fence& fence, Kind kind);
+
+  const std::shared_ptr<Table> table_;
+  const std::shared_ptr<Details> details_;
+};
+
+}  // namespace tercet::gateway

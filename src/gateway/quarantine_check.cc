@@ -1,0 +1,197 @@
+#include "gateway/quarantine_check.h"
+
+#include <algorithm>
+
+namespace tercet::gateway {
+namespace {
+
+using Kind = SenderQuarantine::Kind;
+using Knowledge = ConnectionTracker::Knowledge;
+using Verdict = QuarantineCheck::Verdict;
+
+// By then another process has judged a hang-up, though it may have later ones, or it stands still and is in doubt.
+constexpr Duration kSiblingIsDoubtedAfter = 1500ms;
+
+}  // namespace
+
+std::string_view QuarantineCheck::ErrorOf(Verdict verdict) {
+  switch (verdict) {
+    case Verdict::kMayContinue:
+      return "UNCERTAIN this client has lost a connection in a transaction, so this write may be the rest of that; it "
+             "was not sent";
+    case Verdict::kAfterCrash:
+      return "UNCERTAIN the gateway has just started after a crash, so this write may be a repeat of one that was "
+             "applied; it was not sent";
+    case Verdict::kDeserted:
+      return "ERR the client hung up while it waited for a reply, so this write was not run";
+    default:
+      return "UNCERTAIN this client has just lost a connection with replies unread, so this write may be a repeat of "
+             "one that was applied; it was not sent";
+  }
+}
+
+Verdict QuarantineCheck::Judge(const Write& write) {
+  awaits_client_ = false;
+  const Verdict verdict = Decide(write);
+  if (!std::exchange(waiting_, nullptr)) waiting_since_ = Instant::max();
+  if (verdict != Verdict::kWait) return verdict;
+  waiting_since_ = std::min(waiting_since_, context_.now);
+  out_of_patience_ |= awaits_client_
+                          ? context_.now - waiting_since_ >= SenderQuarantine::kLongestWait
+                          : context_.now - std::max(waiting_since_, context_.ThawedAt()) >= context_.options.deadline;
+  if (out_of_patience_) return Verdict::kMayRepeat;
+  waiting_ = &write;
+  context_.switchboard.WakeSoon(session_);
+  return verdict;
+}
+
+void QuarantineCheck::OnTurnedAway(const Write& write, Verdict verdict) {
+  if (verdict == Verdict::kAbort) return connection_tracker_.Learn(Knowledge::kOfLostWatch);
+  const bool crash = verdict == Verdict::kAfterCrash;
+  const bool continues = verdict == Verdict::kMayContinue;
+  context_.runtime.Count(crash ? "gateway.write_refused_after_crash" : "gateway.repeat_refused");
+  if (blamed_ != nullptr) quarantine_.OnRefused(*blamed_, context_.now);
+  if (write.keyless()) {
+    // It may be only a heartbeat, and so tells the program nothing about its transactions with keys.
+    if (continues && !std::exchange(keyless_warned_, true)) blamed_->OnWarned(/*keyless=*/true);
+    return;
+  }
+  if (continues && !connection_tracker_.Knows(Knowledge::kOfLostWatch) && std::exchange(warned_by_, blamed_) != blamed_)
+    blamed_->OnWarned(/*keyless=*/false);
+  connection_tracker_.OnRefused(write.transaction && (continues || crash) ? Knowledge::kOfLostWatch
+                                : continues                               ? Knowledge::kOfLostMulti
+                                                                          : Knowledge::kHasWritten);
+}
+
+bool QuarantineCheck::AwaitsHangUps() {
+  SocketInspector& socket_inspector = *context_.shared.socket_inspector;
+  if (!std::exchange(looked_, true)) {
+    hang_up_ = socket_inspector.LatestHangUp();
+    if (context_.shared.has_siblings) awaits_sibling_until_ = context_.now + kSiblingIsDoubtedAfter;
+    question_ = 0;
+    out_of_patience_ = false;
+    after_crash_ = MeetCrash(/*guarded=*/true, /*transaction=*/true, /*watches=*/false) != Verdict::kRun;
+  } else if (hang_up_ != 0 && !socket_inspector.WatchesUpTo(hang_up_)) {
+    hang_up_ = 0;
+  }
+  if (awaits_sibling_until_ && (context_.now >= *awaits_sibling_until_ || !socket_inspector.HangUpElsewhere()))
+    awaits_sibling_until_.reset();
+  return hang_up_ != 0 || awaits_sibling_until_;
+}
+
+Verdict QuarantineCheck::Decide(const Write& write) {
+  blamed_ = nullptr;
+  if (context_.shared.crash_undecided) return Verdict::kWait;
+  const bool writes = !write.only_reads();
+  if (writes && connection_tracker_.deserted()) return Verdict::kDeserted;
+  // The rest of a transaction is the first that its new connection writes.
+  if (writes && AwaitsHangUps() && (write.guarded() || !connection_tracker_.Knows(Knowledge::kHasWritten)))
+    return Verdict::kWait;
+  const Verdict of_crash =
+      writes && after_crash_ ? MeetCrash(write.guarded(), write.transaction, !write.watched.empty()) : Verdict::kRun;
+  if (of_crash == Verdict::kAfterCrash) return of_crash;
+  const Instant now = quarantine_.TimeAt(context_.now);
+  // A fence is raised before its doubt is withdrawn, so one of the two is seen.
+  for (;;) {
+    if (const uint64_t version = quarantine_.version(); std::exchange(version_, version) != version) {
+      near_.clear();
+      for (SenderQuarantine::Fence& fence : quarantine_.all()) {
+        if (Matters(fence, now)) near_.push_back(&fence);
+      }
+    }
+    std::erase_if(near_, [this, now](const SenderQuarantine::Fence* fence) { return !Matters(*fence, now); });
+    Verdict worst = of_crash;
+    for (SenderQuarantine::Fence* fence : near_) {
+      const Verdict verdict = Meet(*fence, write, now);
+      if (verdict <= worst) continue;
+      worst = verdict;
+      blamed_ = fence;
+    }
+    if (version_ == quarantine_.version()) return worst;
+  }
+}
+
+bool QuarantineCheck::CoversCall(Instant raised, Instant until, Instant now) const {
+  const Instant began = connection_tracker_.call_began_at();
+  return now < until || (began >= raised - SenderQuarantine::kLongestWait && began < until &&
+                         now < until + SenderQuarantine::kLongestCall);
+}
+
+bool QuarantineCheck::CoversConnection(Instant raised, Instant until, Instant now, bool however_late) const {
+  const Instant opened = connection_tracker_.opened_at();
+  return opened >= raised - SenderQuarantine::kLongestWait && (however_late || opened < until) &&
+         now < until + SenderQuarantine::kLongestThought;
+}
+
+// A crash may have taken any watch or open MULTI of any sender.
+Verdict QuarantineCheck::MeetCrash(bool guarded, bool transaction, bool watches) const {
+  const Instant until = context_.shared.fences->refuse_writes_until.load(std::memory_order_relaxed);
+  if (context_.shared.RefusesWrites(context_.now) ||
+      (guarded && CoversCall(until - SenderQuarantine::kLength - CrashSearch::kPatience, until, context_.now))) {
+    return Verdict::kAfterCrash;
+  }
+  if (connection_tracker_.Knows(Knowledge::kOfLostWatch) || !CoversConnection({}, until, context_.now))
+    return Verdict::kRun;
+  if (transaction) return watches ? Verdict::kAbort : Verdict::kAfterCrash;
+  return quarantine_.has_seen_open_multi() && !connection_tracker_.Knows(Knowledge::kHasWritten) ? Verdict::kAfterCrash
+                                                                                                 : Verdict::kRun;
+}
+
+bool QuarantineCheck::Matters(const SenderQuarantine::Fence& fence, Instant now) const {
+  const Kind kind = fence.kind;
+  if (kind == Kind::kNone || !fence.MayBeOf(connection_tracker_.sender())) return false;
+  if (kind == Kind::kDoubt) return fence.client != connection_tracker_.client() && now < fence.until.load();
+  if (kind == Kind::kWrote) return CoversCall(fence.raised, fence.until, now);
+  return MayContinue(fence, now, fence.unwarned > 0 || &fence == warned_by_);
+}
+
+// Only a later connection can continue a transaction.
+bool QuarantineCheck::MayContinue(const SenderQuarantine::Fence& fence, Instant now, bool however_late) const {
+  const bool warned =
+      connection_tracker_.Knows(fence.kind == Kind::kInMulti ? Knowledge::kOfLostMulti : Knowledge::kOfLostWatch);
+  if (connection_tracker_.opened_at() <= fence.opened.load()) return false;
+  if (warned) return now < fence.until.load();
+  return CoversCall(fence.raised, fence.until, now) || CoversConnection(fence.raised, fence.until, now, however_late);
+}
+
+Verdict QuarantineCheck::Meet(const SenderQuarantine::Fence& fence, const Write& write, Instant now) {
+  const Kind kind = fence.kind;
+  if (kind == Kind::kWatched) return MeetLostWatch(fence, write, now);
+  if (write.only_reads()) return Verdict::kRun;
+  if (kind == Kind::kDoubt) return MeetDoubt(fence, write);
+  // The rest of a MULTI may name any key of its slot.
+  if (kind == Kind::kInMulti && fence.Has(write.slot)) return Verdict::kMayContinue;
+  return kind == Kind::kWrote && MayRepeat(fence, write) ? Verdict::kMayRepeat : Verdict::kRun;
+}
+
+bool QuarantineCheck::MayRepeat(const SenderQuarantine::Fence& fence, const Write& write) const {
+  return fence.Has(write.slot) &&
+         std::ranges::any_of(write.changed, [&](KeyHash key) { return quarantine_.Covers(fence, key); });
+}
+
+Verdict QuarantineCheck::MeetDoubt(const SenderQuarantine::Fence& doubt, const Write& write) {
+  if (!write.guarded() && connection_tracker_.Knows(Knowledge::kHasWritten)) return Verdict::kRun;
+  // Of two that have hung up with input left, the older goes first.
+  const bool may_write =
+      doubt.has_input && !(connection_tracker_.may_be_gone() && connection_tracker_.client() < doubt.client);
+  if (!may_write && !MayRepeat(doubt, write)) return Verdict::kRun;
+  if (question_ == 0) question_ = quarantine_.Ask();
+  if (doubt.answered >= question_) return Verdict::kRun;
+  // A write must not outwait a doubt that is about to lapse.
+  awaits_client_ |= doubt.answered == 0 || doubt.until.load() - context_.now < SenderQuarantine::kLongestWait;
+  return Verdict::kWait;
+}
+
+// A transaction need not name the keys that it watches, and one with no key vouches for what was read before it.
+Verdict QuarantineCheck::MeetLostWatch(const SenderQuarantine::Fence& fence, const Write& write, Instant now) const {
+  if (write.keyless()) {
+    const bool told = keyless_warned_ || !MayContinue(fence, now, fence.unwarned_keyless > 0);
+    return told && now >= fence.until.load() ? Verdict::kRun : Verdict::kMayContinue;
+  }
+  if (!write.transaction || !fence.Has(write.slot)) return Verdict::kRun;
+  if (write.watched.empty()) return Verdict::kMayContinue;
+  const bool told = connection_tracker_.Knows(Knowledge::kOfLostWatch) || !MayContinue(fence, now, false);
+  return told || quarantine_.CoversOnly(fence, write.watched) ? Verdict::kRun : Verdict::kAbort;
+}
+
+}  // namespace tercet::gateway

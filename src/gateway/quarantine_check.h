@@ -1,0 +1,96 @@
+#pragma once
+
+#include <vector>
+
+#include "gateway/connection_tracker.h"
+
+namespace tercet::gateway {
+
+// Keeps one connection's writes from running if another connection of its sender has ended badly, or the gateway has.
+class QuarantineCheck {
+ public:
+  // A write command, or a transaction.
+  struct Write {
+    // Whether a repeat of it would do harm.
+    bool guarded() const { return !changed.empty(); }
+    // Only a lost watch can make such a transaction wrong.
+    bool only_reads() const { return transaction && changed.empty() && watched.empty(); }
+    bool keyless() const { return slot == kSlotCount; }
+
+    Slot slot = 0;
+    bool transaction = false;
+    std::vector<KeyHash> changed;  // None if a repeat is harmless.
+    std::vector<KeyHash> watched;
+  };
+  enum class Verdict : uint8_t {
+    kRun,
+    kAbort,  // It is a transaction that may have lost a part of its watch.
+    kWait,
+    kMayRepeat,
+    kMayContinue,  // A transaction of a connection that is gone.
+    kAfterCrash,
+    kDeserted,
+  };
+
+  QuarantineCheck(Context& context, SessionId session, ConnectionTracker& connection_tracker)
+      : context_(context),
+        quarantine_(*context.shared.fences),
+        session_(session),
+        connection_tracker_(connection_tracker) {}
+
+  // A library hangs up before it sends again. So what has arrived by now must wait for each hang-up until now.
+  void OnInput() { looked_ = false; }
+  void OnOtherSender() { version_ = 0; }
+
+  // If so, any write may run.
+  bool open() const {
+    return looked_ && hang_up_ == 0 && !awaits_sibling_until_ && near_.empty() && version_ == quarantine_.version() &&
+           !connection_tracker_.deserted() && !after_crash_;
+  }
+  // If it must wait, `write` must last until the next is judged.
+  Verdict Judge(const Write& write);
+  // The client is told of the last verdict, which was neither kRun nor kWait.
+  void OnTurnedAway(const Write& write, Verdict verdict);
+  bool waiting() const { return waiting_ != nullptr; }
+  // Whether the write that last had to wait still has to.
+  bool Waits() { return waiting() && Judge(*waiting_) == Verdict::kWait; }
+  // Requires: it is a refusal.
+  static std::string_view ErrorOf(Verdict verdict);
+
+ private:
+  Verdict Decide(const Write& write);
+  bool AwaitsHangUps();
+  Verdict MeetCrash(bool guarded, bool transaction, bool watches) const;
+  // Whether a lost connection's transaction may go on in the present call. `however_late` that one has opened.
+  bool MayContinue(const SenderQuarantine::Fence& fence, Instant now, bool however_late) const;
+  bool Matters(const SenderQuarantine::Fence& fence, Instant now) const;
+  Verdict Meet(const SenderQuarantine::Fence& fence, const Write& write, Instant now);
+  Verdict MeetDoubt(const SenderQuarantine::Fence& doubt, const Write& write);
+  Verdict MeetLostWatch(const SenderQuarantine::Fence& fence, const Write& write, Instant now) const;
+  bool MayRepeat(const SenderQuarantine::Fence& fence, const Write& write) const;
+  // Whether a fence that stood between these times holds for the present call, or for the connection.
+  bool CoversCall(Instant raised, Instant until, Instant now) const;
+  bool CoversConnection(Instant raised, Instant until, Instant now, bool however_late = false) const;
+
+  Context& context_;
+  SenderQuarantine& quarantine_;
+  const SessionId session_;
+  ConnectionTracker& connection_tracker_;
+
+  bool looked_ = false;   // For the present input.
+  uint64_t hang_up_ = 0;  // The latest by then, until the threads have noticed all those.
+  std::optional<Instant> awaits_sibling_until_;
+  uint64_t question_ = 0;
+  bool after_crash_ = false;
+  uint64_t version_ = 0;
+  std::vector<SenderQuarantine::Fence*> near_;    // Those that may matter, as of that version.
+  SenderQuarantine::Fence* blamed_ = nullptr;     // For the last verdict.
+  SenderQuarantine::Fence* warned_by_ = nullptr;  // It counts this connection once, and holds to the end of that call.
+  bool keyless_warned_ = false;
+  const Write* waiting_ = nullptr;
+  Instant waiting_since_;
+  bool awaits_client_ = false;    // And not just its thread.
+  bool out_of_patience_ = false;  // The rest of the present input waits no more.
+};
+
+}  // namespace tercet::gateway

@@ -1,0 +1,65 @@
+#include "log/replication/read_index.h"
+
+namespace tercet {
+
+ReadIndex::ReadIndex(Runtime& runtime, Outbox& outbox, Hooks hooks)
+    : runtime_(runtime),
+      outbox_(outbox),
+      hooks_(std::move(hooks)),
+      patience_(runtime, [this] { Look(); }),
+      ask_(runtime, [this] { Ask(); }) {}
+
+void ReadIndex::Await(NodeId node, const Wait& wait) {
+  Partner& partner = partners_[node];
+  partner.waits.push_back(wait);
+  ++partner.unasked;
+  ask_.Request();
+}
+
+void ReadIndex::Ask() {
+  const Instant now = patience_.Now();
+  for (auto& [node, partner] : partners_) {
+    if (partner.unasked == 0) continue;
+    patience_.OnWaiting(partner.waits.back().shard, partner.waits.back().round);
+    partner.questions.push_back({++asked_, now, std::exchange(partner.unasked, 0)});
+    outbox_.AskForEcho(node, asked_);
+    if (partner.slow) GiveUp(partner);
+  }
+  patience_.LookSoon();
+}
+
+void ReadIndex::OnEcho(const Process& from, const LogEcho& echo) {
+  Partner& partner = partners_[from.node];
+  while (!partner.questions.empty() && partner.questions.front().number <= echo.question) {
+    const Question question = partner.questions.front();
+    partner.questions.pop_front();
+    partner.stamped_by = from.incarnation;
+    partner.stamp = echo.stamp;
+    partner.slow = partner.slow && patience_.Now() - question.asked >= patience_.limit();
+    for (size_t i = 0; i < question.waits; ++i) {
+      const Wait wait = partner.waits.front();
+      partner.waits.pop_front();
+      hooks_.on_echo(wait, from, echo.stamp);
+    }
+  }
+}
+
+void ReadIndex::Look() {
+  const Instant now = patience_.Now();
+  for (auto& [node, partner] : partners_) {
+    if (!partner.questions.empty() && now - partner.questions.front().asked >= patience_.limit()) {
+      if (!std::exchange(partner.slow, true)) runtime_.Count("log.echo_overdue");
+      GiveUp(partner);
+      std::erase_if(partner.questions, [&](const Question& each) { return now - each.asked >= patience_.limit(); });
+    }
+    if (!partner.questions.empty()) patience_.LookSoon();
+  }
+}
+
+void ReadIndex::GiveUp(Partner& partner) {
+  for (Question& question : partner.questions) question.waits = 0;
+  partner.unasked = 0;
+  for (const Wait& wait : std::exchange(partner.waits, {})) hooks_.on_overdue(wait);
+}
+
+}  // namespace tercet
