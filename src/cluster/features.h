@@ -87,4 +87,7 @@ inline constexpr Feature kEras{5};
 // An owner has about eight standbys. An older controller would gather them into two again whenever it led.
 inline constexpr Feature kEightStandbys{5};
 
+// Holders take the small reads of many shards as one flat batch.
+inline constexpr Feature kKeyBatches{5};
+
 }  // namespace tercet::features

@@ -66,6 +66,7 @@ class Logs {
   SecondMarker& seconds() { return sequencer_.seconds(); }
   UnixMs SecondBegunIn(ShardId shard) const { return context_.tracks[shard].second; }
   LogStore& store() { return store_; }
+  ReadIndex& read_index() { return read_index_; }
   Fetcher& fetcher() { return fetcher_; }
   const WatermarkStore& marks() const { return marks_; }
   // As RollCall::Confirm.

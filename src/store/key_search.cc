@@ -6,8 +6,6 @@
 namespace tercet {
 namespace {
 
-constexpr size_t kMostPrefetchedRootBytes = 4 * kKiB;
-
 // The restart points end a block, and its count of references lies just after it.
 void PrefetchEnd(std::string_view block) {
   const size_t tail = std::min(block.size(), 2 * kCacheLineBytes);
@@ -16,142 +14,176 @@ void PrefetchEnd(std::string_view block) {
 
 }  // namespace
 
-Result<> KeySearch::FindPartitions(const Table& table) {
-  const auto root = table.Root(allowance_);
-  if (!root) return Fail(root.error());
-  if (probes_.size() > 1 && root->size() <= kMostPrefetchedRootBytes) PrefetchBytes(root->data(), root->size());
+bool KeySearch::Probe::Start() {
   BlockView view;
-  if (!view.Open(root->view())) return table.Malformed();
-  size_t kept = 0;
-  for (const Probe& candidate : probes_) {
-    BlockSearch search;
-    search.Start(view, candidate.wanted->key);
-    if (!search.Finish()) return table.Malformed();
-    if (!search.found()) continue;
-    Probe& probe = probes_[kept++];
-    probe.wanted = candidate.wanted;
-    std::string_view value = search.entry().value;
-    if (!TakeExtent(value, probe.place) || !TakeExtent(value, probe.filter)) return table.Malformed();
+  if (!view.Open(block.view())) return false;
+  search.Start(view, wanted->key);
+  return true;
+}
+
+void KeySearch::Add(std::string_view key, size_t id, const Runs& runs, uint64_t newer) {
+  // Only the oldest runs can be left out: one whose ceiling is low may hide a higher version in an older one.
+  size_t count = runs.size();
+  while (newer != 0 && count > 0 && runs[count - 1]->info().ceiling.IsBelow(newer, key)) --count;
+  if (count == 0) return;
+  wanted_.push_back({key, Hash(key), id, {runs.data(), count}});
+  PrefetchLine(runs.data());
+}
+
+void KeySearch::Aim() {
+  room_.clear();
+  probes_.clear();
+  for (Wanted& wanted : wanted_) {
+    while (!wanted.runs.empty()) {
+      const LocalRun& run = LocalRun::Of(*wanted.runs.front());
+      wanted.runs = wanted.runs.subspan(1);
+      if (!run.MayHold(wanted.hash)) continue;
+      Probe& probe = room_.emplace_back();
+      probe.wanted = &wanted;
+      probe.run = &run;
+      probes_.push_back(&probe);
+      break;
+    }
   }
-  probes_.resize(kept);
+}
+
+Result<> KeySearch::SearchTogether(Probes probes) {
+  for (Probe* probe : probes) {
+    if (!probe->Start()) return probe->table().Malformed();
+  }
+  for (size_t left = probes.size(); left > 0;) {
+    for (size_t i = 0; i < left;) {
+      if (!probes[i]->search.Step()) return probes[i]->table().Malformed();
+      probes[i]->search.ended() ? std::swap(probes[i], probes[--left]) : void(++i);
+    }
+  }
   return {};
 }
 
-bool KeySearch::GiveUp(const Probe& probe) {
-  probe.wanted->given_up = true;
-  probe.wanted->tables_left = 0;
-  return allowance_.GoesOn();
+Result<> KeySearch::FindPartitions() {
+  for (Probe* probe : probes_) {
+    Result<Bytes> root = probe->table().Root(allowance_);
+    if (!root && !GiveUp(*probe)) return Fail(root.error());
+    if (!root) continue;
+    probe->block = std::move(*root);
+    PrefetchEnd(probe->block.view());
+  }
+  DropLeft();
+  if (auto searched = SearchTogether(probes_); !searched) return searched;
+  for (Probe* probe : probes_) {
+    std::string_view value = probe->search.entry().value;
+    if (!probe->search.found()) {
+      probe->wanted = nullptr;
+    } else if (!TakeExtent(value, probe->place) || !TakeExtent(value, probe->filter)) {
+      return probe->table().Malformed();
+    }
+  }
+  DropLeft();
+  return {};
 }
 
-void KeySearch::Locate(const Table& table, FramePlace Probe::*block) {
-  for (const Probe& probe : probes_) table.Prefetch(probe.*block);
-  for (Probe& probe : probes_) probe.cached = table.Locate(probe.*block);
+bool KeySearch::GiveUp(Probe& probe) {
+  Wanted& wanted = *std::exchange(probe.wanted, nullptr);
+  wanted.runs = {};
+  if (on_given_up_) on_given_up_(wanted.id);
+  return allowance_.GoesOn() || on_given_up_;
 }
 
-Result<> KeySearch::Filter(const Table& table) {
-  Locate(table, &Probe::filter);
-  for (const Probe& probe : probes_) {
-    if (!probe.cached.empty()) PrefetchFilter(probe.cached, probe.wanted->hash);
+void KeySearch::DropLeft() {
+  probes_.erase(std::ranges::remove(probes_, nullptr, &Probe::wanted).begin(), probes_.end());
+}
+
+void KeySearch::Locate(const Probes& probes, FramePlace Probe::*block) {
+  for (const Probe* probe : probes) probe->table().Prefetch(probe->*block);
+  for (Probe* probe : probes) probe->cached = probe->table().Locate(probe->*block);
+}
+
+Result<> KeySearch::Filter() {
+  Probes untested;
+  for (Probe* probe : probes_) {
+    if (probe->run->filter_bytes() == 0) untested.push_back(probe);
   }
-  size_t kept = 0;
-  for (const Probe& probe : probes_) {
-    const bool guessed = probe.cached.empty() && probe.wanted->tables_left == 0;
-    const auto may_hold =
-        guessed && table.ExpectsToFind() ? true : table.MayHold(probe.filter, probe.wanted->hash, allowance_);
-    if (!may_hold && !GiveUp(probe)) return Fail(may_hold.error());
-    if (!may_hold.value_or(false)) continue;
-    probes_[kept].wanted = probe.wanted;
-    probes_[kept].guessed = guessed;
-    probes_[kept++].place = probe.place;
+  Locate(untested, &Probe::filter);
+  for (const Probe* probe : untested) {
+    if (!probe->cached.empty()) PrefetchFilter(probe->cached, probe->wanted->hash);
   }
-  probes_.resize(kept);
+  for (Probe* probe : untested) {
+    const Table& table = probe->table();
+    probe->guessed = probe->cached.empty() && probe->wanted->runs.empty();
+    if (probe->guessed && table.ExpectsToFind()) continue;
+    const Result<bool> may_hold = table.MayHold(probe->filter, probe->wanted->hash, allowance_);
+    if (!may_hold && !GiveUp(*probe)) return Fail(may_hold.error());
+    if (!may_hold.value_or(false)) probe->wanted = nullptr;
+  }
+  DropLeft();
   return {};
 }
 
 template <class OnEnded>
-Result<> KeySearch::Descend(const Table& table, BlockKind kind, OnEnded on_ended) {
+Result<> KeySearch::Descend(BlockKind kind, OnEnded on_ended) {
   // A parent holds its child's last key, so the child must have the place.
   const auto end = [&](Probe& probe) {
-    Result<> ended = probe.search.found() ? on_ended(probe) : table.Malformed();
+    Result<> ended = probe.search.found() ? on_ended(probe) : probe.table().Malformed();
     probe.block = {};
     return ended;
   };
-  const auto start = [](Probe& probe) {
-    BlockView view;
-    if (!view.Open(probe.block.view())) return false;
-    probe.search.Start(view, probe.wanted->key);
-    return true;
-  };
-  Locate(table, &Probe::place);
-  for (const Probe& probe : probes_) {
-    if (!probe.cached.empty()) PrefetchEnd(probe.cached);
+  Locate(probes_, &Probe::place);
+  for (const Probe* probe : probes_) {
+    if (!probe->cached.empty()) PrefetchEnd(probe->cached);
   }
-  boost::container::static_vector<Probe*, kMostKeys> searching;
+  Probes searching;
   Result<Bytes> block;
-  constexpr uint64_t kNoBlock = UINT64_MAX;
-  uint64_t offset = kNoBlock;
-  for (Probe& probe : probes_) {
+  std::pair<const LocalRun*, uint64_t> held;
+  for (Probe* probe : probes_) {
     // The keys of one meter share blocks, which a full cache may not take.
-    if (probe.place.offset != offset) block = table.Block(probe.place, kind, allowance_);
-    if (!block && !GiveUp(probe)) return Fail(block.error());
-    if (!block) {
-      offset = kNoBlock;
+    if (const std::pair place(probe->run, probe->place.offset); std::exchange(held, place) != place || !block) {
+      block = Bytes();  // The next one can then have its memory, which is in the processor's cache.
+      block = probe->table().Block(probe->place, kind, allowance_);
+    }
+    if (!block && !GiveUp(*probe)) return Fail(block.error());
+    if (!block) continue;
+    probe->block = *block;
+    if (!probe->cached.empty()) {
+      searching.push_back(probe);
       continue;
     }
-    offset = probe.place.offset;
-    probe.block = *block;
-    if (!probe.cached.empty()) {
-      searching.push_back(&probe);
-      continue;
-    }
-    // A block that was just read is in the processor's cache, and a later one can have the same memory.
-    if (!start(probe) || !probe.search.Finish()) return table.Malformed();
-    if (auto ended = end(probe); !ended) return ended;
+    if (!probe->Start() || !probe->search.Finish()) return probe->table().Malformed();
+    if (auto ended = end(*probe); !ended) return ended;
   }
-  for (Probe* probe : searching) {
-    if (!start(*probe)) return table.Malformed();
-  }
-  for (size_t left = searching.size(); left > 0;) {
-    for (size_t i = 0; i < left;) {
-      if (!searching[i]->search.Step()) return table.Malformed();
-      searching[i]->search.ended() ? std::swap(searching[i], searching[--left]) : void(++i);
-    }
-  }
+  if (auto searched = SearchTogether(searching); !searched) return searched;
   for (Probe* probe : searching) {
     if (auto ended = end(*probe); !ended) return ended;
   }
-  const auto given_up = [](const Probe& probe) { return probe.wanted->given_up; };
-  if (allowance_.incomplete()) probes_.erase(std::ranges::remove_if(probes_, given_up).begin(), probes_.end());
+  DropLeft();
   return {};
 }
 
-Result<> KeySearch::SearchIn(const LocalRun& run, OnFound on_found) {
-  const Table& table = run.table();
-  probes_.clear();
-  for (Wanted& wanted : wanted_) {
-    --wanted.tables_left;
-    if (run.MayHold(wanted.hash)) probes_.emplace_back().wanted = &wanted;
-  }
-  const auto follow = [&](Probe& probe) -> Result<> {
+Result<> KeySearch::Search(OnFound on_found) {
+  const auto follow = [](Probe& probe) -> Result<> {
     std::string_view value = probe.search.entry().value;
-    if (!TakeExtent(value, probe.place)) return table.Malformed();
+    if (!TakeExtent(value, probe.place)) return probe.table().Malformed();
     return {};
   };
   const auto report = [&](Probe& probe) {
-    if (probe.guessed) table.NoteFound(probe.search.exact());
+    if (probe.guessed) probe.table().NoteFound(probe.search.exact());
     if (!probe.search.exact()) return Result<>();
-    probe.wanted->tables_left = 0;
-    return on_found(probe.wanted->id, probe.search.entry().value);
+    probe.wanted->runs = {};
+    return on_found(probe.wanted->id, probe.search.entry().value, *probe.run);
   };
-  Result<> searched;
-  if (!probes_.empty()) searched = FindPartitions(table);
-  if (searched && run.filter_bytes() == 0) searched = Filter(table);
-  if (searched && !probes_.empty()) {
-    searched =
-        Descend(table, BlockKind::kIndex, follow).and_then([&] { return Descend(table, BlockKind::kData, report); });
+  for (const Wanted& wanted : wanted_) {
+    for (const auto& run : wanted.runs) LocalRun::Of(*run).Prefetch();
   }
-  wanted_.erase(std::ranges::remove(wanted_, size_t{0}, &Wanted::tables_left).begin(), wanted_.end());
-  return searched;
+  for (const Wanted& wanted : wanted_) {
+    for (const auto& run : wanted.runs) LocalRun::Of(*run).PrefetchMayHold(wanted.hash);
+  }
+  for (Aim(); !probes_.empty(); Aim()) {
+    auto searched = FindPartitions()
+                        .and_then([&] { return Filter(); })
+                        .and_then([&] { return Descend(BlockKind::kIndex, follow); })
+                        .and_then([&] { return Descend(BlockKind::kData, report); });
+    if (!searched) return searched;
+  }
+  return {};
 }
 
 }  // namespace tercet

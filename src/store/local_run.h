@@ -29,7 +29,14 @@ class LocalRun final : public Run {
 
   // False if it surely has no key, and no tag prefix, with this Hash. It reads only memory.
   bool MayHold(uint64_t hash) const { return filter_.empty() || FilterMayHold(filter(), hash); }
-  void PrefetchMayHold(uint64_t hash) const { PrefetchFilter(filter(), hash); }
+  // What a search looks at first.
+  void Prefetch() const {
+    PrefetchLine(&filter_);
+    PrefetchBytes(&table_, sizeof(Table));
+  }
+  void PrefetchMayHold(uint64_t hash) const {
+    if (!filter_.empty()) PrefetchFilter(filter(), hash);
+  }
   const Table& table() const { return table_; }
   // What a state from this run's table stands for: itself, or a tombstone if its value is lost.
   std::string_view Effective(std::string_view state) const { return lost_.empty() ? state : UnlessLost(state); }

@@ -92,14 +92,6 @@ class Searcher {
 
   Result<> Step() { return allowance_.Spend(Allowance::kStepWork); }
 
-  // Only the oldest runs can be left out: one whose ceiling is low may hide a higher version in an older one.
-  size_t RunsThatMatter(size_t key) const {
-    size_t runs = runs_.size();
-    while (trusts_ceilings_ && runs > 0 && runs_[runs - 1]->info().ceiling.IsBelow(query_.newer[key], query_.keys[key]))
-      --runs;
-    return runs;
-  }
-
   // Decides what it can of the query's keys [first, end).
   Result<> LookUp(size_t first, size_t end) {
     if (auto spent = allowance_.Spend((end - first) * Allowance::kStepWork); !spent) return spent;
@@ -109,19 +101,12 @@ class Searcher {
       const auto entry = std::ranges::lower_bound(newest_, key, {}, &Entry::key);
       if (entry != newest_.end() && entry->key == key) {
         if (auto decided = Decide(i, entry->state, nullptr); !decided) return decided;
-      } else if (const size_t runs = RunsThatMatter(i); runs > 0) {
-        search.Add(key, i, runs);
+      } else {
+        search.Add(key, i, runs_, trusts_ceilings_ ? query_.newer[i] : 0);
       }
     }
-    for (const auto& run : runs_) {
-      if (LocalRun::Of(*run).filter_bytes() > 0) search.Prefetch(LocalRun::Of(*run));
-    }
-    for (auto next = runs_.begin(); next != runs_.end() && !search.empty(); ++next) {
-      const LocalRun& run = LocalRun::Of(**next);
-      const auto decide = [this, &run](size_t i, std::string_view state) { return Decide(i, state, &run); };
-      if (auto searched = search.SearchIn(run, decide); !searched) return searched;
-    }
-    return {};
+    return search.Search(
+        [this](size_t i, std::string_view state, const LocalRun& run) { return Decide(i, state, &run); });
   }
 
   Result<> Decide(size_t index, std::string_view state, const LocalRun* run) {

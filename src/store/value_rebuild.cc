@@ -120,13 +120,11 @@ class Rebuild final : public ValueRebuild {
     Allowance allowance(Io::kBlocking);
     KeySearch search(allowance);
     for (size_t i = 0; i < wanted_.size(); ++i) {
-      if (!LocateInMemory(wanted_[i]) && !stock_.runs.empty()) search.Add(wanted_[i].key, i, stock_.runs.size());
+      if (!LocateInMemory(wanted_[i])) search.Add(wanted_[i].key, i, stock_.runs);
     }
-    for (auto next = stock_.runs.begin(); next != stock_.runs.end() && !search.empty(); ++next) {
-      const LocalRun& run = LocalRun::Of(**next);
-      const auto note = [&](size_t i, std::string_view state) { return LocateIn(run, state, wanted_[i]); };
-      if (!search.SearchIn(run, note)) break;
-    }
+    // What it fails to locate is sent again.
+    std::ignore = search.Search(
+        [this](size_t i, std::string_view state, const LocalRun& run) { return LocateIn(run, state, wanted_[i]); });
     ReadLocated();
   }
 

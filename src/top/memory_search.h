@@ -20,8 +20,10 @@ inline constexpr size_t kMostEagerStateBytes = 4 * kKiB;
 struct Sought {
   std::string_view key;
   Top* top = nullptr;
-  uint64_t era = 0;  // Under which the row cache may have it, unless zero.
-  Entry entry;       // It lies in a memtable or in the row cache, and lasts until either is next used.
+  // Set once the top is known to lack it: the era under which the row cache may have it. With neither this nor an
+  // entry, only a search that may block can tell.
+  uint64_t era = 0;
+  Entry entry;  // It lasts until a memtable or the row cache is next used.
 
   bool found() const { return !entry.state.empty(); }
 };

@@ -13,7 +13,10 @@
 namespace tercet {
 namespace {
 
-constexpr size_t kMostRowBytes = 4 * kKiB;      // Of key and value. For larger ones the round trip matters little.
+// A row may take this share of the ring, within these bounds.
+constexpr uint64_t kLeastRows = 1024;
+constexpr uint64_t kUsualMostRowBytes = 4 * kKiB;
+constexpr uint64_t kMostRowBytes = 36 * kKiB;
 constexpr uint64_t kBytesPerBucket = 1 * kKiB;  // About five usual rows, in eight cells.
 constexpr uint64_t kLeastBytes = 16 * kKiB;
 constexpr unsigned kMarkBits = 8;
@@ -119,24 +122,12 @@ void RowCache::Find(Era era, const Query& query, Found& found) {
 void RowCache::Add(Era era, const Query& query, const Found& found) {
   // A row that only had to be older than some version may have been left empty.
   if (!query.newer.empty()) return;
-  if (!ring_) {
-    // Zeroing the buckets of a large cache here would stall the loop. The kernel does it page by page.
-    buckets_.reset(static_cast<Bucket*>(std::calloc(bucket_count_, sizeof(Bucket))));
-    TERCET_CHECK(buckets_ != nullptr);
-    ring_ = std::make_unique_for_overwrite<char[]>(ring_bytes_ + kCacheLineBytes);
+  for (size_t i = 0; i < found.rows.size(); ++i) {
+    if (!found.decided[i]) Add(era, query.keys[i], found.rows[i]);
   }
-  InGroups(found, [&](const KeyGroup<size_t>& keys) {
-    KeyGroup<uint64_t> hashes;
-    for (const size_t key : keys) hashes.push_back(Hash(query.keys[key], era));
-    for (const uint64_t hash : hashes) PrefetchLine(&BucketOf(hash));
-    for (size_t i = 0; i < keys.size(); ++i) {
-      Write(era, hashes[i], query.keys[keys[i]], found.rows[keys[i]]);
-    }
-  });
 }
 
-void RowCache::Write(Era era, uint64_t hash, std::string_view key, const Row& row) {
-  if (key.size() + row.value.size() > kMostRowBytes) return;
+void RowCache::Add(Era era, std::string_view key, const Row& row) {
   // A row without its value is kept as a compressed one, from which a search in memory takes all but the value.
   const Form form = row.value.size() == row.size ? Form::kPlain : Form::kCompressed;
   const State state{.form = row.live ? form : Form::kTombstone,
@@ -145,12 +136,23 @@ void RowCache::Write(Era era, uint64_t hash, std::string_view key, const Row& ro
                     .size = row.size,
                     .expires_at = row.expires_at};
   std::array<char, kMostStateHeadBytes> buffer;
-  const std::string_view head(buffer.data(), PutStateHead(buffer.data(), state));
-  const Header header{era, static_cast<uint16_t>(key.size()), static_cast<uint16_t>(head.size() + row.value.size())};
-  char* at = Allocate(hash, sizeof(Header) + header.key_bytes + header.state_bytes);
+  Write(era, key, {buffer.data(), PutStateHead(buffer.data(), state)}, row.value.view());
+}
+
+void RowCache::Write(Era era, std::string_view key, std::string_view head, std::string_view value) {
+  if (key.size() + head.size() + value.size() > std::clamp(ring_bytes_ / kLeastRows, kUsualMostRowBytes, kMostRowBytes))
+    return;
+  if (!ring_) {
+    // Zeroing the buckets of a large cache here would stall the loop. The kernel does it page by page.
+    buckets_.reset(static_cast<Bucket*>(std::calloc(bucket_count_, sizeof(Bucket))));
+    TERCET_CHECK(buckets_ != nullptr);
+    ring_ = std::make_unique_for_overwrite<char[]>(ring_bytes_ + kCacheLineBytes);
+  }
+  const Header header{era, static_cast<uint16_t>(key.size()), static_cast<uint16_t>(head.size() + value.size())};
+  char* at = Allocate(Hash(key, era), sizeof(Header) + header.key_bytes + header.state_bytes);
   std::memcpy(at, &header, sizeof(Header));
   at += sizeof(Header);
-  for (const std::string_view part : {key, head, row.value.view()}) at += part.copy(at, part.size());
+  for (const std::string_view part : {key, head, value}) at += part.copy(at, part.size());
 }
 
 char* RowCache::Allocate(uint64_t hash, size_t bytes) {

@@ -10,7 +10,7 @@
 
 namespace tercet {
 
-// The small rows, present or absent, that a node's tops last got from the deep levels. Use it on the loop only.
+// The rows, present or absent, that a node's tops last got from the deep levels. Use it on the loop only.
 //
 // A top asks the deep levels only for keys with no write above its floor, so each answer is the key's state at that
 // floor, which never changes. Rows are filed under an era, which stands for one top at one floor. Nothing is ever
@@ -32,6 +32,9 @@ class RowCache {
   void Find(Era era, const Query& query, Found& found);
   // Adds the rows that `found` marks as undecided, and that have since been filled in from the deep levels.
   void Add(Era era, const Query& query, const Found& found);
+  // Adds one, which may lack its value. As a state it is then the head of a compressed one.
+  void Add(Era era, std::string_view key, const Row& row);
+  void Add(Era era, std::string_view key, std::string_view state) { Write(era, key, state, {}); }
 
  private:
   struct Header;
@@ -52,7 +55,7 @@ class RowCache {
   Bucket& BucketOf(uint64_t hash);
   uint64_t Age(uint64_t cell) const;
   const char* RowAt(uint64_t cell) const;
-  void Write(Era era, uint64_t hash, std::string_view key, const Row& row);
+  void Write(Era era, std::string_view key, std::string_view head, std::string_view value);
   // Gives the place for a new row.
   char* Allocate(uint64_t hash, size_t bytes);
 

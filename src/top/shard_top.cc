@@ -233,7 +233,6 @@ const EntryIndex* ShardTop::MemtableIndex(size_t level) {
 
 void ShardTop::PassDown(Sought& sought) const {
   static constexpr char kAbsent = static_cast<char>(Form::kTombstone);
-  if (!runs_->empty()) return;
   if (floor_ > 0) {
     sought.era = era_;
   } else {

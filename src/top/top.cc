@@ -1,5 +1,8 @@
 #include "top/top.h"
 
+#include <bitset>
+
+#include "store/key_search.h"
 #include "top/saved_tops.h"
 #include "top/shard_top.h"
 
@@ -29,6 +32,26 @@ class Tops::Impl {
                 std::make_shared<RowCache>(cache_bytes / 4 * 3),
                 searches} {}
 
+  // For the keys that no memtable has. It passes down those that no run has either.
+  void SeekInRuns(std::span<Sought> group) {
+    std::bitset<kKeysAtOnce> given_up;
+    Allowance allowance(Io::kMemoryOnly, group.size());
+    KeySearch search(allowance, [&given_up](size_t i) { given_up[i] = true; });
+    for (size_t i = 0; i < group.size(); ++i) {
+      if (group[i].found() || group[i].top->runs()->empty()) continue;
+      given_up[i] = context.runtime.Chaos("top.read_on_worker");
+      if (!given_up[i]) search.Add(group[i].key, i, *group[i].top->runs());
+    }
+    states_.clear();
+    const Result<> searched = search.Search([&](size_t i, std::string_view state, const LocalRun& run) {
+      group[i].entry = {group[i].key, states_.emplace_back(copies_.Copy(run.Effective(state))).view()};
+      return Result<>();
+    });
+    for (size_t i = 0; searched && i < group.size(); ++i) {
+      if (!group[i].found() && !given_up[i]) group[i].top->PassDown(group[i]);
+    }
+  }
+
   const Settings settings;
   SavedTops saved;
   TopBudget budget;
@@ -36,6 +59,10 @@ class Tops::Impl {
   RecentVersions versions;
   TopSearches searches;
   const TopContext context;
+
+ private:
+  Slab copies_;
+  KeyGroup<Bytes> states_;  // Those that the last search found in runs.
 };
 
 Tops::Tops(Runtime& runtime, const Settings& settings, std::shared_ptr<FileStore> scratch, uint64_t cache_bytes,
@@ -50,12 +77,11 @@ std::unique_ptr<Top> Tops::Create(ShardId shard, LogIndex floor, Task on_offer) 
 
 void Tops::Seek(std::span<Sought> group) {
   SeekInMemtables(group);
-  for (Sought& sought : group) {
-    if (!sought.found()) sought.top->PassDown(sought);
-  }
+  impl_->SeekInRuns(group);
   impl_->context.rows->Find(group);
 }
 
+RowCache& Tops::rows() { return *impl_->context.rows; }
 ScanPace& Tops::scan_pace() { return impl_->searches.scan_pace(); }
 SavedTops& Tops::saved() { return impl_->saved; }
 RecentVersions& Tops::versions() { return impl_->versions; }

@@ -11,6 +11,7 @@ namespace tercet {
 
 class EntryIndex;
 class RecentVersions;
+class RowCache;
 class SavedTops;
 class ScanPace;
 struct Sought;
@@ -60,7 +61,7 @@ class Top {
   virtual std::optional<Row> Peek(std::string_view key, uint64_t hash, const Need& need) = 0;
   // The steps of Tops::Seek. The index of a memtable, newest first, or null past the last.
   virtual const EntryIndex* MemtableIndex(size_t level) = 0;
-  // For a key that no memtable has: says where else in memory to look, or that it is absent. Runs prevent both.
+  // For a key that no memtable or run has: says where in the row cache to look, or that it is absent.
   virtual void PassDown(Sought& sought) const = 0;
   // Of an owner's top: it bounds the versions at applied() that Tops::versions() may never have been told of.
   virtual const Ceiling& UnseenVersions() = 0;
@@ -119,6 +120,7 @@ class Tops {
   // Finds what memory has of a group of keys, each at its top's applied(). States come as stored, and are not aged.
   void Seek(std::span<Sought> group);
 
+  RowCache& rows();
   SavedTops& saved();
   // A range that is read whole must wait here before it is pinned. Its later steps wait by themselves.
   ScanPace& scan_pace();

@@ -207,4 +207,15 @@ struct DeepQueries {
   std::vector<DeepQuery> queries;
 };
 
+// The same for small reads of keys, in the form of deep/read/key_batch.h. It too has at most kMaxQueries.
+struct DeepKeys {
+  static constexpr std::string_view kName = "deep.keys";
+  struct Reply {
+    Bytes states;
+    std::vector<DeepAnswer> others;  // For the asks that have no states, in their order.
+  };
+  Bytes asks;
+  uint64_t first_id = 0;  // The others' follow it.
+};
+
 }  // namespace tercet::deep

@@ -292,6 +292,8 @@ DeepReader Holder::Reader(ShardId shard, const Descent& descent) {
   };
 }
 
+void Holder::Read(std::span<deep::KeyAsk* const> asks) { impl_->reads().Read(asks); }
+
 void Holder::SetLiveLatency(Duration latency) { impl_->copy_rate().SetLatency(latency); }
 
 void Holder::BorrowDescriptors(size_t files) { impl_->store().BorrowDescriptors(files); }

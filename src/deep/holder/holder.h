@@ -14,6 +14,10 @@
 
 namespace tercet {
 
+namespace deep {
+class KeyAsk;
+}
+
 // The deep files of a merge node or a backup. It mirrors the manifests that owners publish, serves files and reads to
 // other nodes, repairs and scrubs what it holds, and removes what is no longer needed. Where a placement names this
 // process as its first merger, it also takes the hand-offs and does the heavy merges.
@@ -43,6 +47,8 @@ class Holder {
   std::optional<LogIndex> SavedCovered(ShardId shard) const;
   // Reads whole trees here, and asks another holder when a file turns out to be damaged. May answer before it returns.
   DeepReader Reader(ShardId shard, const Descent& descent = {});
+  // The same for a batch, but only from memory and at once. An ask that needs more fails with kWouldBlock.
+  void Read(std::span<deep::KeyAsk* const> asks);
 
   // How long the node's log syncs take at present. Copies of old files back off when it rises.
   void SetLiveLatency(Duration latency);

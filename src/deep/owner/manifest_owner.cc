@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "cluster/features.h"
 #include "deep/common/install_check.h"
 #include "deep/copy/file_server.h"
 #include "deep/owner/shard_manifest_owner.h"
@@ -98,6 +99,11 @@ std::unique_ptr<ManifestOwner> ManifestOwners::Create(ShardId shard, Placement p
 bool ManifestOwners::FilesFound(ShardId shard) const {
   const deep::ShardManifestOwner* manifest_owner = impl_->Find(shard);
   return manifest_owner != nullptr && manifest_owner->files_found();
+}
+
+void ManifestOwners::Read(std::span<deep::KeyAsk* const> asks, Version version) {
+  for (deep::KeyAsk* ask : asks) ask->asked.descent = impl_->DescentOf(ask->asked.shard);
+  impl_->parts().reader.Read(asks, features::kKeyBatches.In(version));
 }
 
 DeepReader ManifestOwners::Reader(ShardId shard) {

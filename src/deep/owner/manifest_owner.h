@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "base/settings.h"
+#include "base/version.h"
 #include "cluster/cluster_map.h"
 #include "cluster/report.h"
 #include "deep/common/manifest.h"
@@ -10,6 +11,10 @@
 #include "store/run.h"
 
 namespace tercet {
+
+namespace deep {
+class KeyAsk;
+}
 
 // An owner's side of one shard's deep levels, for one epoch: it offers runs to the merge node, judges proposed
 // installs, publishes committed manifests to the holders, and releases former holders. The owner makes it when the
@@ -65,6 +70,8 @@ class ManifestOwners {
   // Reads from the shard's holders: the merge node first, and a backup or a former holder if that is slow or lacks the
   // tree. It keeps trying, through changes of epoch, for `request_timeout`.
   DeepReader Reader(ShardId shard);
+  // The same for small reads of keys. They go as flat batches if the cluster's `version` has those.
+  void Read(std::span<deep::KeyAsk* const> asks, Version version);
 
  private:
   class Impl;

@@ -16,6 +16,9 @@ constexpr uint64_t kColdReplyBytes = 2 * kMiB;
 // otherwise pile up until the link is reset.
 constexpr uint64_t kMostBacklogBytes = 32 * kMiB;
 
+constexpr uint64_t kLeastSharedRoom = 32 * kKiB;
+constexpr size_t kUsualStateBytes = 256;
+
 constexpr uint64_t kQueryBudget = 80 * kMiB;  // The largest message leaves room for others.
 constexpr uint64_t kSmallBudget = 48 * kMiB;
 constexpr uint64_t kLargeBudget = 64 * kMiB;
@@ -111,6 +114,56 @@ ReadServer::ReadServer(Runtime& runtime, Peers& peers, RemoteReader& remote, Dur
     }
     Serve(from, std::move(message.queries), std::move(respond));
   }));
+  peers.Serve<DeepKeys>(life_.Bind([this](const Process& from, const DeepKeys& message, Responder<DeepKeys> respond) {
+    ServeKeys(from, message, std::move(respond));
+  }));
+}
+
+void ReadServer::ServeKeys(const Process& asker, const DeepKeys& message, Responder<DeepKeys> respond) {
+  std::vector<const DeepQuery*> asks;
+  asks_.resize(DeepQueries::kMaxQueries);
+  asks.reserve(asks_.size());
+  for (std::string_view rest = message.asks.view(); !rest.empty(); asks.push_back(&asks_[asks.size()])) {
+    if (asks.size() == asks_.size() || !TakeAsk(rest, asks_[asks.size()]))
+      return respond(Fail(Code::kInvalid, "a batch of keys is malformed"));
+  }
+  auto states = std::make_shared<Buffer>();
+  states->Room(asks.size() * kUsualStateBytes);
+  const std::vector<size_t> unsettled = SearchMemory(runtime_, hooks_.find_tree, asks, *states);
+  answered_bytes_ += states->size();
+  DeepKeys::Reply reply{Bytes(states, states->view())};
+  if (unsettled.empty()) return respond(std::move(reply));
+
+  // The values of a pipeline of large GETs are better left until their reader has room for them.
+  const uint64_t room = std::max(kLeastSharedRoom, kColdReplyBytes / unsettled.size());
+  std::vector<DeepQuery> others;
+  others.reserve(unsettled.size());
+  for (const size_t i : unsettled) {
+    DeepQuery& other = others.emplace_back(asks_[i]);
+    other.id = message.first_id + i;
+    other.query.room = std::min(other.query.room, room);
+  }
+  Serve(asker, std::move(others),
+        [reply = std::move(reply), respond = std::move(respond)](Result<std::vector<DeepAnswer>> answers) mutable {
+          if (!answers) return respond(Fail(std::move(answers.error())));
+          reply.others = std::move(*answers);
+          respond(std::move(reply));
+        });
+}
+
+void ReadServer::Read(std::span<KeyAsk* const> asks) {
+  std::vector<const DeepQuery*> queries;
+  queries.reserve(asks.size());
+  for (const KeyAsk* ask : asks) queries.push_back(&ask->asked);
+  Buffer reply;
+  reply.Room(asks.size() * kUsualStateBytes);
+  SearchMemory(runtime_, hooks_.find_tree, queries, reply);
+  std::string_view rest = reply.view();
+  for (KeyAsk* ask : asks) {
+    std::string_view states;
+    TERCET_CHECK(TakeString(rest, states));
+    states.empty() ? ask->OnAnswer(Fail(Code::kWouldBlock, {})) : ask->OnStates(states);
+  }
 }
 
 void ReadServer::Serve(const Process& asker, std::vector<DeepQuery> queries, Responder<DeepQueries> respond) {

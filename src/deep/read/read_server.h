@@ -7,6 +7,7 @@
 
 #include "deep/common/trees.h"
 #include "deep/read/cold_reads.h"
+#include "deep/read/key_batch.h"
 #include "deep/read/remote_reader.h"
 #include "runtime/byte_budget.h"
 
@@ -17,7 +18,7 @@ namespace tercet::deep {
 class ReadServer {
  public:
   struct Hooks {
-    Function<Result<std::shared_ptr<const Tree>>(const DeepQuery&)> find_tree;
+    FindTree find_tree;
     Callback<ShardId> on_failure;  // A file may have been marked damaged.
   };
 
@@ -27,6 +28,8 @@ class ReadServer {
   // For this node's own reads. Turns to other holders if it has no sound tree, or its disk is slow. May answer before
   // it returns.
   void Read(DeepQuery query, AnswerCallback done);
+  // Likewise, but only from memory, and before it returns. An ask that needs more fails with kWouldBlock.
+  void Read(std::span<KeyAsk* const> asks);
   uint64_t answered_bytes() const { return answered_bytes_; }
 
  private:
@@ -40,6 +43,7 @@ class ReadServer {
   using ReadId = std::tuple<NodeId, Incarnation, uint64_t>;
 
   void Serve(const Process& asker, std::vector<DeepQuery> queries, Responder<DeepQueries> respond);
+  void ServeKeys(const Process& asker, const DeepKeys& message, Responder<DeepKeys> respond);
   void Run(const std::shared_ptr<Request>& request);
   // Returns the searches that memory can't finish.
   std::vector<ColdSearch> ReadFromMemory(Request& request);
@@ -61,7 +65,8 @@ class ReadServer {
   ByteBudget small_;
   ByteBudget large_;
   std::set<ReadId> under_way_;
-  size_t long_ranges_ = 0;  // That have been tried in this turn of the loop.
+  std::vector<DeepQuery> asks_;  // Of the last flat batch. Kept, since making them costs more than filling them.
+  size_t long_ranges_ = 0;       // That have been tried in this turn of the loop.
   uint64_t answered_bytes_ = 0;
   ColdReads cold_;
   Lifetime life_;

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <utility>
 
 #include "peer/frame.h"
@@ -24,6 +25,13 @@ constexpr uint64_t kBatchKeyBytes = 256 * kKiB;
 // A message is about a millisecond of work for its receiver, so that both ends stay busy.
 constexpr size_t kBatchWork = DeepQueries::kMaxQueries;
 constexpr size_t kRangeWork = 8;
+
+// What speaks against asking a holder. They add up.
+constexpr int kSlow = 1;
+constexpr int kAiling = 2;
+constexpr int kSlowAndFull = 4;
+constexpr int kNotKnownWhole = 8;
+constexpr int kSuspected = 16;
 
 // A query of very many keys has reserved its room, and must not close the window to all others.
 size_t WorkOf(const Query& query) {
@@ -52,6 +60,9 @@ Duration TimeToRead(const Query& query) {
 RemoteReader::RemoteReader(Runtime& runtime, Peers& peers, const ClusterMap& map, Duration timeout)
     : runtime_(runtime), peers_(peers), map_(map), timeout_(timeout), flush_(runtime, [this] {
         for (auto& [node, batch] : std::exchange(unsent_, {})) Send(node, std::move(batch));
+        for (const auto& [node, target] : targets_) {
+          if (!target.unsent_keys.asks.empty()) SendKeys(node);
+        }
       }) {}
 
 void RemoteReader::Read(DeepQuery query, AnswerCallback done) {
@@ -68,6 +79,107 @@ void RemoteReader::Read(DeepQuery query, AnswerCallback done) {
   read->began = runtime_.Now();
   read->alone = IsLarge(read->query.query);
   Dispatch(std::move(read));
+}
+
+void RemoteReader::Read(std::span<KeyAsk* const> asks, bool flat) {
+  struct Known {
+    NodeId node;
+    int penalty;
+    Target* target;
+  };
+  const Instant now = runtime_.Now();
+  boost::container::small_vector<Known, 8> known;
+  const auto choose = [&](const ReadRoute& route) {
+    Known best{.penalty = kNotKnownWhole};
+    for (auto node = route.whole.begin(); node != route.whole.end() && best.penalty > 0; ++node) {
+      auto found = std::ranges::find(known, *node, &Known::node);
+      if (found == known.end()) found = known.insert(found, {*node, PenaltyOf(*node, now), &targets_[*node]});
+      if (found->penalty < best.penalty) best = *found;
+    }
+    return best;
+  };
+  for (KeyAsk* ask : asks) {
+    const ReadRoute& route = routes_.Get(ask->asked.shard);
+    const bool usual = flat && !route.empty_at && pending_count_ < kMaxPending && !runtime_.Chaos("deep.ask_by_query");
+    const auto [node, penalty, target] = usual ? choose(route) : Known();
+    if (target == nullptr || !target->line.empty() || !target->pace.HasRoom(now)) {
+      Read(ask->asked, [ask](Result<Answer> answer) { ask->OnAnswer(std::move(answer)); });
+      continue;
+    }
+    const size_t work = WorkOf(ask->asked.query);
+    ++pending_count_;
+    target->pace.OnAsked(work);
+    Batch& batch = target->unsent_keys;
+    if (batch.asks.empty()) {
+      batch.asks.reserve(kMostAskedKeys);
+      batch.began = now;
+      flush_.Request();
+    }
+    batch.asks.push_back(ask);
+    batch.work += work;
+    AppendAsk(target->unsent_asks, ask->asked);
+    if (batch.work >= kBatchWork || target->unsent_asks.size() > kBatchKeyBytes) SendKeys(node);
+  }
+}
+
+void RemoteReader::SendKeys(NodeId node) {
+  Target& target = targets_[node];
+  auto sent = std::make_shared<Batch>(std::exchange(target.unsent_keys, {}));
+  sent->first_id = last_id_ + 1;
+  last_id_ += sent->asks.size();
+  repeats_.OnFirstAsk(sent->work);
+  runtime_.Count("deep.key_batches");
+  peers_.Call(node, DeepKeys{Bytes(nullptr, target.unsent_asks.view()), sent->first_id}, timeout_,
+              life_.Bind([this, node, sent](Result<DeepKeys::Reply> reply) {
+                OnStates(node, std::exchange(*sent, {}), std::move(reply));
+              }));
+  target.unsent_asks.Clear();
+  Watch(node, {}, std::move(sent));
+}
+
+RemoteReader::Attempt RemoteReader::AttemptOf(const Batch& batch, size_t ask) {
+  auto read = std::make_shared<Pending>();
+  read->query = batch.asks[ask]->asked;
+  read->query.id = batch.first_id + ask;
+  read->done = [ask = batch.asks[ask]](Result<Answer> answer) { ask->OnAnswer(std::move(answer)); };
+  read->began = read->asked_at = batch.began;
+  read->attempt = 1;
+  return {std::move(read), 1};
+}
+
+void RemoteReader::Unflatten(Batch& batch) {
+  for (size_t i = 0; i < batch.asks.size(); ++i) batch.attempts.push_back(AttemptOf(batch, i));
+  batch.asks.clear();
+}
+
+void RemoteReader::OnStates(NodeId node, Batch batch, Result<DeepKeys::Reply> reply) {
+  const bool hedged = batch.asks.empty();
+  const auto query_of = [&](size_t i) -> const Query& {
+    return hedged ? batch.attempts[i].read->query.query : batch.asks[i]->asked.query;
+  };
+  std::vector<std::string_view> states(hedged ? batch.attempts.size() : batch.asks.size());
+  std::string_view text = reply ? reply->states.view() : std::string_view();
+  bool sound = reply.has_value();
+  for (size_t i = 0; sound && i < states.size(); ++i)
+    sound = TakeString(text, states[i]) && (states[i].empty() || AreStatesFor(query_of(i), states[i]));
+  if (!sound || std::ranges::count_if(states, &std::string_view::empty) != std::ssize(reply->others)) {
+    Unflatten(batch);
+    return OnReply(node, batch, batch.began, Fail(reply ? Error{Code::kUnavailable} : reply.error()));
+  }
+
+  Batch rest{.work = batch.work};
+  std::vector<DeepAnswer> answers;
+  auto other = reply->others.begin();
+  for (size_t i = 0; i < states.size(); ++i) {
+    if (!hedged && !states[i].empty()) {
+      --pending_count_;
+      batch.asks[i]->OnStates(states[i]);
+      continue;
+    }
+    answers.push_back(states[i].empty() ? std::move(*other++) : DeepAnswer{AnswerOf(query_of(i), states[i])});
+    rest.attempts.push_back(hedged ? batch.attempts[i] : AttemptOf(batch, i));
+  }
+  OnReply(node, rest, batch.began, std::move(answers));
 }
 
 void RemoteReader::Dispatch(std::shared_ptr<Pending> read) {
@@ -137,12 +249,16 @@ Error RemoteReader::WhyUnanswered(const Pending& read) const {
   return {Code::kUnavailable, fmt::format("no node with the files of shard {} answers", shard)};
 }
 
+int RemoteReader::PenaltyOf(NodeId node, Instant now) {
+  int penalty = 0;
+  if (const Target& target = targets_[node]; target.slow_until > now)
+    penalty += target.pace.HasRoom(now) ? kSlow : kSlowAndFull;
+  if (const NodeInfo* info = map_.Find(node); info != nullptr && DelaysReads(info->health_fault)) penalty += kAiling;
+  if (node == peers_.self().node || peers_.Suspected(node)) penalty += kSuspected;
+  return penalty;
+}
+
 std::optional<NodeId> RemoteReader::Choose(const Pending& read, Instant now) {
-  constexpr int kSlow = 1;
-  constexpr int kAiling = 2;
-  constexpr int kSlowAndFull = 4;
-  constexpr int kNotKnownWhole = 8;
-  constexpr int kSuspected = 16;
   const ReadRoute& route = routes_.Get(read.query.shard);
   std::optional<NodeId> best;
   int best_penalty = 0;
@@ -151,13 +267,11 @@ std::optional<NodeId> RemoteReader::Choose(const Pending& read, Instant now) {
     if (best && best_penalty <= penalty) return;
     if (node == peers_.self().node || Contains(read.overdue, node) || Contains(read.refused, node)) return;
     if (Contains(read.moved_on, node)) return;
-    if (const Target& target = targets_[node]; target.slow_until > now) {
-      // When all holders are busy, a place in a second one's queue only makes every queue longer.
-      if (queued && now - read.asked_at < kLateFactor * target.pace.usual_answer_time()) return;
-      penalty += target.pace.HasRoom(now) ? kSlow : kSlowAndFull;
-    }
-    if (const NodeInfo* info = map_.Find(node); info != nullptr && DelaysReads(info->health_fault)) penalty += kAiling;
-    if (peers_.Suspected(node)) penalty += kSuspected;
+    // When all holders are busy, a place in a second one's queue only makes every queue longer.
+    const Target& target = targets_[node];
+    if (queued && target.slow_until > now && now - read.asked_at < kLateFactor * target.pace.usual_answer_time())
+      return;
+    penalty += PenaltyOf(node, now);
     if (best && best_penalty <= penalty) return;
     best = node;
     best_penalty = penalty;
@@ -245,11 +359,14 @@ void RemoteReader::Send(NodeId node, Batch batch) {
     OnReply(node, std::exchange(*sent, {}), now, std::move(answers));
   }));
   for (size_t i = 0; i < sent->attempts.size(); ++i) sent->attempts[i].read->query = std::move(message.queries[i]);
-  if (runtime_.Chaos("deep.hedge_at_once")) {
-    return runtime_.After(0ms, life_.Bind([this, node, sent] { Hedge(node, sent->attempts); }));
-  }
   const Duration reading = std::min(TimeToRead(sent->attempts.front().read->query.query), timeout_ / 2);
-  HedgeAfter(kHedgeAfter + reading, node, now + reading, std::move(sent));
+  Watch(node, reading, std::move(sent));
+}
+
+void RemoteReader::Watch(NodeId node, Duration reading, std::shared_ptr<Batch> batch) {
+  if (runtime_.Chaos("deep.hedge_at_once"))
+    return runtime_.After(0ms, life_.Bind([this, node, batch] { Hedge(node, *batch); }));
+  HedgeAfter(kHedgeAfter + reading, node, runtime_.Now() + reading, std::move(batch));
 }
 
 void RemoteReader::OnReply(NodeId node, const Batch& batch, Instant sent_at, Result<std::vector<DeepAnswer>> answers) {
@@ -282,18 +399,19 @@ void RemoteReader::OnReply(NodeId node, const Batch& batch, Instant sent_at, Res
 
 void RemoteReader::HedgeAfter(Duration wait, NodeId node, Instant sent_at, std::shared_ptr<Batch> batch) {
   runtime_.After(wait, life_.Bind([this, node, sent_at, batch = std::move(batch)] {
-    if (batch->attempts.empty()) return;
+    if (batch->work == 0) return;
     const Instant due = std::min(targets_[node].pace.answered_at() + kHedgeAfter, sent_at + kHedgeBusyAfter);
     const Duration left = due - runtime_.Now();
-    left > Duration::zero() ? HedgeAfter(left, node, sent_at, batch) : Hedge(node, batch->attempts);
+    left > Duration::zero() ? HedgeAfter(left, node, sent_at, batch) : Hedge(node, *batch);
   }));
 }
 
-void RemoteReader::Hedge(NodeId node, const std::vector<Attempt>& attempts) {
-  if (attempts.empty()) return;
+void RemoteReader::Hedge(NodeId node, Batch& batch) {
+  if (batch.work == 0) return;
+  Unflatten(batch);
   runtime_.Count("deep.reads_hedged");
   targets_[node].slow_until = runtime_.Now() + kAvoidSlowFor;
-  for (const Attempt& attempt : attempts) {
+  for (const Attempt& attempt : batch.attempts) {
     if (!attempt.IsLatest()) continue;
     attempt.read->overdue.push_back(node);
     Dispatch(attempt.read);

@@ -10,6 +10,7 @@
 #include "cluster/cluster_map.h"
 #include "deep/common/messages.h"
 #include "deep/read/ask_limits.h"
+#include "deep/read/key_batch.h"
 #include "peer/peers.h"
 #include "runtime/schedule.h"
 
@@ -27,6 +28,7 @@ Duration TimeToRead(const Query& query);
 
 // Reads deep levels that are on other nodes. The queries of one turn of the loop travel in one message for each node.
 // A query that is refused, or not answered soon, goes to the next node too, and the first answer wins.
+// Small reads of keys go as a flat batch, and become such queries only if their first ask does not end them.
 // Slow holders get no more work for being slow: see ask_limits.h.
 class RemoteReader {
  public:
@@ -35,6 +37,8 @@ class RemoteReader {
   void SetRoute(ShardId shard, ReadRoute route) { routes_.Get(shard) = std::move(route); }
   // May answer before it returns. Fails with kOverloaded when very many reads are waiting, or holders are up and late.
   void Read(DeepQuery query, AnswerCallback done);
+  // The same. Unless `flat`, they go as queries from the start, which holders of release 0.5.0 need.
+  void Read(std::span<KeyAsk* const> asks, bool flat);
 
  private:
   struct Pending {
@@ -61,6 +65,10 @@ class RemoteReader {
     std::vector<Attempt> attempts;
     uint64_t key_bytes = 0;
     size_t work = 0;  // In keys.
+    // A flat batch has these in place of attempts, until it is hedged.
+    std::vector<KeyAsk*> asks;
+    uint64_t first_id = 0;
+    Instant began;
   };
 
   struct Target {
@@ -68,6 +76,8 @@ class RemoteReader {
     Instant slow_until;
     std::deque<std::shared_ptr<Pending>> line;  // They wait for the window, and have no ask under way.
     std::map<ShardId, LogIndex> keeps;          // The latest tree that it keeps for scans, or has been asked to.
+    Batch unsent_keys;
+    Buffer unsent_asks;  // Those of that batch, encoded.
   };
 
   void Dispatch(std::shared_ptr<Pending> read);
@@ -76,6 +86,8 @@ class RemoteReader {
   // At a holder that seems to be up.
   bool IsQueued(const Pending& read) const;
   Error WhyUnanswered(const Pending& read) const;
+  // How much speaks against asking the node, whatever the read.
+  int PenaltyOf(NodeId node, Instant now);
   std::optional<NodeId> Choose(const Pending& read, Instant now);
   void AdvanceLine(NodeId node);
   void WaitForNextRound(std::shared_ptr<Pending> read);
@@ -83,9 +95,15 @@ class RemoteReader {
   void RunRound();
   void Ask(NodeId node, Attempt attempt);
   void Send(NodeId node, Batch batch);
+  void SendKeys(NodeId node);
+  // The query that an ask of a flat batch becomes, with that batch as its first attempt.
+  static Attempt AttemptOf(const Batch& batch, size_t ask);
+  static void Unflatten(Batch& batch);
+  void OnStates(NodeId node, Batch batch, Result<DeepKeys::Reply> reply);
   void OnReply(NodeId node, const Batch& batch, Instant sent_at, Result<std::vector<DeepAnswer>> answers);
+  void Watch(NodeId node, Duration reading, std::shared_ptr<Batch> batch);
   void HedgeAfter(Duration wait, NodeId node, Instant sent_at, std::shared_ptr<Batch> batch);
-  void Hedge(NodeId node, const std::vector<Attempt>& attempts);
+  void Hedge(NodeId node, Batch& batch);
   // So that a scan can go on with any of them. `server` has just answered a step from its tree at `position`.
   void HaveOthersKeepTree(const DeepQuery& step, NodeId server, LogIndex position);
   bool AnotherMayKeepTree(const Pending& read, NodeId asked);

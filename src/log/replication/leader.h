@@ -48,6 +48,13 @@ class Leader {
 
   // Runs `task` once another member has said, after this call, that the epoch stands. It never runs if the epoch ends.
   void Confirm(Task task);
+  // The same in two halves, for a caller that asks ReadIndex itself, on behalf of many shards.
+  std::optional<NodeId> EchoPartner() const {
+    return partner_stamp_ != 0 ? std::optional(partner_.node) : std::nullopt;
+  }
+  bool IsConfirmedBy(const ReadIndex::Echo& echo) const {
+    return echo.from == partner_ && echo.stamp == partner_stamp_ && Leased();
+  }
   // No backup that asks for the commit position from now on is answered before that has reached `index`.
   void AnswerBackupsAfter(LogIndex index) { answers_after_ = index; }
   // Tells every follower the commit position now, rather than with the next record or tick.

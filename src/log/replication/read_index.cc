@@ -1,6 +1,14 @@
 #include "log/replication/read_index.h"
 
+#include <limits>
+
 namespace tercet {
+namespace {
+
+// The shard as which a wait for many is timed.
+constexpr ShardId kManyShards = std::numeric_limits<ShardId>::max();
+
+}  // namespace
 
 ReadIndex::ReadIndex(Runtime& runtime, Outbox& outbox, Hooks hooks)
     : runtime_(runtime),
@@ -9,9 +17,15 @@ ReadIndex::ReadIndex(Runtime& runtime, Outbox& outbox, Hooks hooks)
       patience_(runtime, [this] { Look(); }),
       ask_(runtime, [this] { Ask(); }) {}
 
-void ReadIndex::Await(NodeId node, const Wait& wait) {
+void ReadIndex::Await(NodeId partner, const Wait& wait) { Add(partner, {wait}); }
+
+void ReadIndex::AwaitForAll(NodeId partner, Callback<const Echo*> done) {
+  Add(partner, {{.shard = kManyShards, .round = ++rounds_for_all_}, std::move(done)});
+}
+
+void ReadIndex::Add(NodeId node, Waiting waiting) {
   Partner& partner = partners_[node];
-  partner.waits.push_back(wait);
+  partner.waits.push_back(std::move(waiting));
   ++partner.unasked;
   ask_.Request();
 }
@@ -20,7 +34,9 @@ void ReadIndex::Ask() {
   const Instant now = patience_.Now();
   for (auto& [node, partner] : partners_) {
     if (partner.unasked == 0) continue;
-    patience_.OnWaiting(partner.waits.back().shard, partner.waits.back().round);
+    // Only a shard's own round can end without the partner.
+    const Waiting& last = partner.waits.back();
+    if (!last.for_all || !partner.slow) patience_.OnWaiting(last.wait.shard, last.wait.round);
     partner.questions.push_back({++asked_, now, std::exchange(partner.unasked, 0)});
     outbox_.AskForEcho(node, asked_);
     if (partner.slow) GiveUp(partner);
@@ -37,9 +53,15 @@ void ReadIndex::OnEcho(const Process& from, const LogEcho& echo) {
     partner.stamp = echo.stamp;
     partner.slow = partner.slow && patience_.Now() - question.asked >= patience_.limit();
     for (size_t i = 0; i < question.waits; ++i) {
-      const Wait wait = partner.waits.front();
+      auto [wait, for_all] = std::move(partner.waits.front());
       partner.waits.pop_front();
-      hooks_.on_echo(wait, from, echo.stamp);
+      if (for_all) {
+        const Echo heard{from, echo.stamp};
+        patience_.OnReached(kManyShards, wait.round);
+        for_all(&heard);
+      } else {
+        hooks_.on_echo(wait, from, echo.stamp);
+      }
     }
   }
 }
@@ -59,7 +81,7 @@ void ReadIndex::Look() {
 void ReadIndex::GiveUp(Partner& partner) {
   for (Question& question : partner.questions) question.waits = 0;
   partner.unasked = 0;
-  for (const Wait& wait : std::exchange(partner.waits, {})) hooks_.on_overdue(wait);
+  for (auto& [wait, for_all] : std::exchange(partner.waits, {})) for_all ? for_all(nullptr) : hooks_.on_overdue(wait);
 }
 
 }  // namespace tercet

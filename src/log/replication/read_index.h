@@ -19,6 +19,10 @@ class ReadIndex {
     Epoch epoch;
     uint64_t round = 0;  // The shard's own.
   };
+  struct Echo {
+    Process from;
+    uint64_t stamp = 0;
+  };
   struct Hooks {
     Callback<const Wait&, const Process&, uint64_t /*stamp*/> on_echo;
     Callback<const Wait&> on_overdue;
@@ -28,6 +32,8 @@ class ReadIndex {
 
   // Exactly one of the hooks follows.
   void Await(NodeId partner, const Wait& wait);
+  // For the reads of many shards, each of which must check the echo with its leader. It is null if it is overdue.
+  void AwaitForAll(NodeId partner, Callback<const Echo*> done);
   // Requires: this process asked.
   void OnEcho(const Process& from, const LogEcho& echo);
   // That of its latest echo, or zero.
@@ -44,15 +50,20 @@ class ReadIndex {
     Instant asked;
     size_t waits = 0;
   };
+  struct Waiting {
+    Wait wait;
+    Callback<const Echo*> for_all;  // In place of the hooks.
+  };
   struct Partner {
     std::deque<Question> questions;  // Not yet echoed, oldest first.
-    std::deque<Wait> waits;          // Theirs, and then those that are yet to be asked about.
+    std::deque<Waiting> waits;       // Theirs, and then those that are yet to be asked about.
     size_t unasked = 0;
     Incarnation stamped_by{};
     uint64_t stamp = 0;
     bool slow = false;  // Nothing waits for it until an echo comes in time again.
   };
 
+  void Add(NodeId node, Waiting waiting);
   void Ask();
   void Look();
   void GiveUp(Partner& partner);
@@ -62,6 +73,7 @@ class ReadIndex {
   Hooks hooks_;
   std::map<NodeId, Partner> partners_;
   uint64_t asked_ = 0;
+  uint64_t rounds_for_all_ = 0;
   Patience patience_;
   Deferred ask_;
 };

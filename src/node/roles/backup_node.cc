@@ -28,6 +28,11 @@ class BackupNode final : public RoleService, public Backend, LogListener, ScanSo
                 [this](ShardId shard) {
                   if (BackupShard* backup = Find(shard)) backup->OnTreeChanged();
                 }),
+        stage_(node.runtime, tops_, node.reads, nullptr,
+               [this](std::span<deep::KeyAsk* const> asks) {
+                 for (deep::KeyAsk* ask : asks) ask->asked.descent = Find(ask->asked.shard)->descent();
+                 holder_.Read(asks);
+               }),
         coordinator_(node.runtime, node.settings, node.peers, node.map(), Role::kBackup),
         scan_reader_(node.runtime, node.peers, *this),
         outcomes_(node.runtime),
@@ -122,7 +127,7 @@ class BackupNode final : public RoleService, public Backend, LogListener, ScanSo
     } else if (BackupShard* backup = Find(shard)) {
       backup->OnNewEpoch();
     } else {
-      shards_.Get(shard, node_, shard, log, tops_, holder_, archiver_);
+      shards_.Get(shard, node_, shard, log, tops_, holder_, stage_, archiver_);
     }
   }
   std::optional<LogIndex> OwnFilesUpTo(ShardId shard) override { return holder_.SavedCovered(shard); }
@@ -161,6 +166,7 @@ class BackupNode final : public RoleService, public Backend, LogListener, ScanSo
   Logs logs_;
   Tops tops_;
   Holder holder_;
+  ReadStage stage_;
   ScanCoordinator coordinator_;
   ScanReader scan_reader_;
   Outcomes outcomes_;

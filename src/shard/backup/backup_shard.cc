@@ -20,24 +20,17 @@ Descent DescentOf(ShardLog& log) { return ManifestOf(log.follower()->opening().c
 
 }  // namespace
 
-BackupShard::BackupShard(NodeContext& node, ShardId shard, ShardLog& log, Tops& tops, Holder& holder,
+BackupShard::BackupShard(NodeContext& node, ShardId shard, ShardLog& log, Tops& tops, Holder& holder, ReadStage& stage,
                          archive::Archiver& archiver)
     : node_(node),
       shard_(shard),
       log_(log),
       tops_(tops),
       holder_(holder),
+      stage_(stage),
       archiver_(archiver),
       descent_(DescentOf(log)),
       reads_(node.runtime, node.clock, *this, node.reads),
-      asking_readers_(node.runtime, kPatience,
-                      [this](Query query, Instant deadline, AnswerCallback done) {
-                        reads_.Add({std::move(query), deadline}, std::move(done));
-                      }),
-      proved_readers_(node.runtime, kPatience,
-                      [this](Query query, Instant deadline, AnswerCallback done) {
-                        reads_.Add({std::move(query), deadline, proof_->position}, std::move(done));
-                      }),
       caught_up_(node.runtime.Now()),
       skipped_(!Covered()) {
   StartTop();
@@ -129,24 +122,28 @@ Duration BackupShard::ProofAge(Instant now) const {
                             std::chrono::abs(node_.runtime.WallClock() - proof_->asked_by_wall_clock));
 }
 
-ReadBatcher* BackupShard::BatcherFor(const ReadMode& mode) {
-  if (!readable_ || filling_ || !whole()) return nullptr;
+std::optional<LogIndex> BackupShard::ProvedPosition(const ReadMode& mode) {
   if (!mode.local_since || !proof_ || proof_->asked <= *mode.local_since || top_->applied() < mode.at_least)
-    return &asking_readers_;
+    return std::nullopt;
   const Instant now = node_.runtime.Now();
-  if (ProofAge(now) >= kFreshFor) return &asking_readers_;
+  if (ProofAge(now) >= kFreshFor) return std::nullopt;
   if (now - last_asked_ > kProofRenewal) AskForConfirmation();
-  return &proved_readers_;
+  return proof_->position;
 }
 
 void BackupShard::Read(Query query, const ReadMode& mode, AnswerCallback done) {
-  if (ReadBatcher* batcher = BatcherFor(mode)) return batcher->Read(std::move(query), std::move(done));
-  done(Fail(Moved()));
+  if (!takes_reads()) return done(Fail(Moved()));
+  stage_.Add(*this, {std::move(query), node_.runtime.Now() + kPatience, ProvedPosition(mode)}, std::move(done));
 }
 
 void BackupShard::Get(std::string_view key, const ReadMode& mode, ReadListener& listener, Ticket ticket) {
-  if (ReadBatcher* batcher = BatcherFor(mode)) return batcher->Get(key, listener, ticket);
-  listener.OnRead({&ticket, 1}, Fail(Moved()));
+  if (!takes_reads()) return listener.OnRead({&ticket, 1}, Fail(Moved()));
+  stage_.Get(*this, key, node_.runtime.Now() + kPatience, ProvedPosition(mode), listener, ticket);
+}
+
+// A backup learns the time of the records that it has skipped only from its own tree.
+Top* BackupShard::TopToRead(LogIndex position) {
+  return readable_ && !filling_ && top_->top().floor() <= top_->beneath().covered ? top_->Show(position) : nullptr;
 }
 
 void BackupShard::ReadAt(LogIndex position, Query query, AnswerCallback done) {
@@ -242,8 +239,7 @@ void BackupShard::Advertise() { log_.follower()->SetReadable(readable_ && !node_
 
 void BackupShard::Redirect() {
   readable_ = false;
-  asking_readers_.Flush();
-  proved_readers_.Flush();
+  stage_.Flush();
   reads_.FailAll(Moved());
   top_->FailWaiting(Moved());
 }

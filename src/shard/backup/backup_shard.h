@@ -9,8 +9,7 @@
 #include "shard/common/applier.h"
 #include "shard/common/messages.h"
 #include "shard/common/role.h"
-#include "shard/read/read_batcher.h"
-#include "shard/read/read_queue.h"
+#include "shard/read/read_stage.h"
 
 namespace tercet {
 
@@ -22,10 +21,11 @@ inline uint64_t RoomForTops(const NodeContext& node) { return node.disk.free_byt
 //
 // One that joins with no files skips the older log, since hand-offs will most likely have covered it by the time that
 // the files are here. Replaying it for all shards at once would keep each of them behind for the whole copy.
-class BackupShard final : ReadQueue::Host {
+class BackupShard final : ReadStage::Shard, ReadQueue::Host {
  public:
   // Requires: the log has a follower.
-  BackupShard(NodeContext& node, ShardId shard, ShardLog& log, Tops& tops, Holder& holder, archive::Archiver& archiver);
+  BackupShard(NodeContext& node, ShardId shard, ShardLog& log, Tops& tops, Holder& holder, ReadStage& stage,
+              archive::Archiver& archiver);
 
   void Read(Query query, const ReadMode& mode, AnswerCallback done);
   void Get(std::string_view key, const ReadMode& mode, ReadListener& listener, Ticket ticket);
@@ -42,6 +42,8 @@ class BackupShard final : ReadQueue::Host {
   void Tick();
   // Asks the owner for a hand-off, if the top is larger than `bytes`.
   void LimitTop(uint64_t bytes);
+  // As in DeepQuery.
+  std::optional<Descent> descent() const { return descent_.since != 0 ? std::optional(descent_) : std::nullopt; }
   Top& top() { return top_->top(); }
   // Call it before destroying this object, unless the node is ending.
   void Redirect();
@@ -65,8 +67,10 @@ class BackupShard final : ReadQueue::Host {
   // Tells the owner whether clients should be sent here.
   void Advertise();
   Duration ProofAge(Instant now) const;
-  // Null if the read must go to the owner.
-  ReadBatcher* BatcherFor(const ReadMode& mode);
+  // If not, reads must go to the owner.
+  bool takes_reads() { return readable_ && !filling_ && whole(); }
+  // The least position for a read that need not ask the owner.
+  std::optional<LogIndex> ProvedPosition(const ReadMode& mode);
   void StartTop();
   void NoteManifest(const Manifest& manifest);
   // Makes `done` redirect if a restore is filling the shard by then, or has changed it meanwhile.
@@ -76,6 +80,9 @@ class BackupShard final : ReadQueue::Host {
   void YieldRoom();
   std::optional<LogIndex> Covered() const { return holder_.Covered(shard_, descent_); }
   bool whole();
+  ShardId id() const override { return shard_; }
+  Top* TopToRead(LogIndex position) override;
+  ReadQueue& read_queue() override { return reads_; }
   void AskForConfirmation() override;
   bool Fetch(const ReadQueue::Read& read, AnswerCallback done) override;
   Error Excuse(std::optional<Error> /*last*/) override { return Moved(); }
@@ -88,12 +95,11 @@ class BackupShard final : ReadQueue::Host {
   ShardLog& log_;
   Tops& tops_;
   Holder& holder_;
+  ReadStage& stage_;
   archive::Archiver& archiver_;
   Descent descent_;  // By the log. The holder may hear of a salvage later, and its tree is of no use until then.
   std::optional<Applier> top_;  // Never empty.
   ReadQueue reads_;
-  ReadBatcher asking_readers_;
-  ReadBatcher proved_readers_;
 
   bool readable_ = false;
   bool behind_ = false;  // At the last tick.

@@ -1,6 +1,7 @@
 #include "shard/common/applier.h"
 
 #include "runtime/damage.h"
+#include "shard/read/read_queue.h"
 #include "top/saved_tops.h"
 
 namespace tercet {
@@ -145,12 +146,11 @@ void Applier::Read(LogIndex position, Query query, Instant deadline, AnswerCallb
       [&runtime = runtime_, scans, deadline, done = std::move(done)](Result<std::unique_ptr<ReadView>> pinned) mutable {
         if (!pinned) return done(Fail(pinned.error()));
         (*pinned)->Read([&runtime, scans, deadline, done = std::move(done)](Result<Answer> answer) mutable {
-          if (answer || answer.error().code == Code::kInvalid) return done(std::move(answer));
+          if (answer) return done(std::move(answer));
           // While there is time, a read that is unavailable is tried again.
           if (scans && answer.error().code == Code::kStale && runtime.Now() >= deadline)
             return done(Fail(Code::kOverloaded, "the scan outlasted its snapshot: try again, or set a smaller LIMIT"));
-          done(Fail(answer.error().code == Code::kOverloaded ? Code::kOverloaded : Code::kUnavailable,
-                    "the slot's data can't be read now: " + answer.error().message));
+          done(Fail(FailedAttempt(answer.error())));
         });
       });
 }

@@ -9,9 +9,7 @@ namespace tercet {
 namespace {
 
 constexpr Duration kRetry = 5ms;
-constexpr size_t kKeptGiven = 16;  // Places, by an idle shard.
-// Past this, a node's reads wait for their confirmation first.
-constexpr uint64_t kMostEarlyBytes = 8 * kMiB;
+constexpr size_t kKeptWaiters = 16;  // Places, by an idle shard.
 constexpr uint64_t kLargeReadBytes = 64 * kMiB;
 // For other shards, while some hold all of that. It lets the largest value pass.
 constexpr uint64_t kSpareReadBytes = 32 * kMiB;
@@ -20,7 +18,8 @@ constexpr uint64_t kMostRangesAtOnce = 256;
 // A read that is made again, once the time is logged, has at least this long.
 constexpr Duration kLeastTimeToRepeat = 500ms;
 
-// The earliest deadline of each kind that would change what the client sees, or zero.
+}  // namespace
+
 ShardTime DeadlinesIn(const Answer& answer, bool shows_versions) {
   PrefetchBytes(answer.rows.data(), std::min(answer.rows.size() * sizeof(Row), 4 * kKiB));
   ShardTime due;
@@ -36,7 +35,11 @@ ShardTime DeadlinesIn(const Answer& answer, bool shows_versions) {
   return due;
 }
 
-}  // namespace
+Error FailedAttempt(const Error& cause) {
+  if (cause.code == Code::kInvalid) return cause;
+  return {cause.code == Code::kOverloaded ? Code::kOverloaded : Code::kUnavailable,
+          "the slot's data can't be read now: " + cause.message};
+}
 
 ReadMemory::ReadMemory(Runtime& runtime)
     : large(runtime, runtime.Fitted(kLargeReadBytes),
@@ -63,9 +66,11 @@ void ReadQueue::AwaitConfirmation(uint64_t number, Entry& entry) {
 }
 
 void ReadQueue::OnConfirmed(uint64_t newest, LogIndex position) {
-  size_t given = 0;
-  for (; given < given_.size() && given_[given].number <= newest; ++given) listener_->OnConfirmed(given_[given].ticket);
-  DropGiven(given);
+  // A waiter's call may add others, at the end.
+  size_t told = 0;
+  for (; told < waiters_.size() && waiters_[told].number <= newest; ++told)
+    waiters_[told].waiter->OnConfirmed(position);
+  waiters_.erase(waiters_.begin(), waiters_.begin() + static_cast<ptrdiff_t>(told));
   // A step may add or remove any read.
   while (confirmed_ < newest) {
     const auto read = reads_.upper_bound(confirmed_);
@@ -78,23 +83,26 @@ void ReadQueue::OnConfirmed(uint64_t newest, LogIndex position) {
   confirmed_ = std::max(confirmed_, newest);
 }
 
-void ReadQueue::TakeBack(size_t count, const Result<Answer>& instead) {
-  for (size_t i = 0; i < count; ++i) listener_->OnRead({&given_[i].ticket, 1}, instead);
-  DropGiven(count);
+void ReadQueue::Dismiss(const Error* error) {
+  ++epochs_ended_;
+  for (const Waiting& waiting : std::exchange(waiters_, {})) waiting.waiter->OnUnconfirmed(error);
 }
 
-void ReadQueue::DropGiven(size_t count) {
-  given_.erase(given_.begin(), given_.begin() + static_cast<ptrdiff_t>(count));
+bool ReadQueue::MayHavePassed(const ShardTime& due, const Answer& answer) {
+  return (due.wall != 0 && clock_.awaits_witnesses()) || host_.OwnersTime(answer).ReachesAnyOf(due);
 }
 
 void ReadQueue::Advance() {
-  if (!given_.empty()) {
-    const auto late =
-        std::ranges::find_if(given_, [now = runtime_.Now()](const Given& get) { return get.deadline >= now; }) -
-        given_.begin();
-    if (late > 0) TakeBack(late, Fail(host_.Excuse(std::nullopt)));
-  } else if (given_.capacity() > kKeptGiven) {
-    given_.shrink_to_fit();
+  if (!waiters_.empty()) {
+    std::vector<Waiter*> late;
+    std::erase_if(waiters_, [&late, now = runtime_.Now()](const Waiting& waiting) {
+      if (waiting.deadline < now) late.push_back(waiting.waiter);
+      return waiting.deadline < now;
+    });
+    const Error excuse = late.empty() ? Error() : host_.Excuse(std::nullopt);
+    for (Waiter* waiter : late) waiter->OnUnconfirmed(&excuse);
+  } else if (waiters_.capacity() > kKeptWaiters) {
+    waiters_.shrink_to_fit();
   }
   for (auto read = reads_.begin(); read != reads_.end();) {
     const uint64_t number = read->first;
@@ -111,7 +119,7 @@ void ReadQueue::Step(Entries::iterator read) {
   if (runtime_.Now() > entry.deadline) return Finish(read, Fail(host_.Excuse(std::move(entry.error))));
   if (entry.fetching || entry.early) return;
   const bool large = IsLarge(entry.query);
-  if (!confirmed && (large || !entry.may_be_early || memory_.early_bytes >= kMostEarlyBytes)) return;
+  if (!confirmed && (large || !entry.may_be_early || memory_.full())) return;
   if (!large && !entry.query.range) return Fetch(read, {});
   entry.reserving = true;
   auto reserved = epoch_.Bind(
@@ -160,7 +168,7 @@ void ReadQueue::OnFetched(uint64_t number, Result<Answer> answer) {
     return AdvanceSoon();
   }
   if (entry.position) return Deliver(read, std::move(answer));
-  entry.may_be_early = answer && memory_.early_bytes < kMostEarlyBytes && !runtime_.Chaos("read.drop_early_answer");
+  entry.may_be_early = answer && !memory_.full() && !runtime_.Chaos("read.drop_early_answer");
   if (!entry.may_be_early) return;
   entry.early_bytes = ReplyBytes(*answer);
   memory_.early_bytes += entry.early_bytes;
@@ -210,8 +218,6 @@ void ReadQueue::AdvanceSoon() {
 
 void ReadQueue::Restart() {
   epoch_.Reset();
-  if (!given_.empty()) runtime_.Count("read.answer_outlived_epoch");
-  TakeBack(given_.size(), Answer{{{.withheld = true}}});
   confirmed_ = newest_unconfirmed_ = 0;
   for (auto& [number, entry] : reads_) {
     if (entry.early) runtime_.Count("read.answer_outlived_epoch");
@@ -220,11 +226,12 @@ void ReadQueue::Restart() {
     entry.reserving = entry.fetching = false;
     if (entry.needs_confirmation) AwaitConfirmation(number, entry);
   }
+  Dismiss(nullptr);
   if (!reads_.empty()) AdvanceSoon();
 }
 
 void ReadQueue::FailAll(const Error& error) {
-  TakeBack(given_.size(), Fail(error));
+  Dismiss(&error);
   while (!reads_.empty()) Finish(reads_.begin(), Fail(error));
 }
 

@@ -14,12 +14,20 @@ class ClusterClock;
 struct ReadMemory {
   explicit ReadMemory(Runtime& runtime);
 
+  // Reads then wait for their confirmation first.
+  bool full() const { return early_bytes >= 8 * kMiB; }
+
   ByteBudget large;          // For the answers of large reads, from before they are read.
   uint64_t early_bytes = 0;  // Of the answers that wait for a confirmation.
 };
 
-// One shard's reads, on its owner or a backup. This is the only place where a read waits, is tried again, is charged
-// or is cancelled.
+// The earliest deadline of each kind that would change what the client sees, or zero.
+ShardTime DeadlinesIn(const Answer& answer, bool shows_versions);
+// The error for a read whose attempt has met this one.
+Error FailedAttempt(const Error& cause);
+
+// One shard's reads, on its owner or a backup, but for those that ReadStage ends with one attempt. This is the only
+// place where a read waits for its shard, or is tried again.
 //
 // A read needs a confirmation, which shows after its arrival that the node is not out of date, and an answer. Where the
 // host allows it the two go side by side. Both hold for one epoch only.
@@ -36,6 +44,16 @@ class ReadQueue {
     std::optional<LogIndex> position;
     bool as_logged = false;  // The shard's logged time will do, though a deadline in the answer has passed since.
     std::optional<Instant> stamped_at;  // If it is made again: when its stamp had committed.
+    std::optional<Error> error;         // Of its last attempt.
+  };
+
+  // A read that is made elsewhere, and needs only a confirmation. Exactly one of these calls follows Await.
+  class Waiter {
+   public:
+    virtual ~Waiter() = default;
+    virtual void OnConfirmed(LogIndex position) = 0;
+    // With no error, the epoch has ended.
+    virtual void OnUnconfirmed(const Error* error) = 0;
   };
 
   class Host {
@@ -60,12 +78,15 @@ class ReadQueue {
   ReadQueue(Runtime& runtime, const ClusterClock& clock, Host& host, ReadMemory& memory);
 
   void Add(Read read, AnswerCallback done);
-  // A Get whose value the listener has taken early, in this epoch. Every call has the same listener.
-  void AddGiven(ReadListener& listener, Ticket ticket, Instant deadline) {
-    listener_ = &listener;
-    given_.push_back({newest_unconfirmed_ = ++newest_, ticket, deadline});
+  void Await(Waiter& waiter, Instant deadline) {
+    waiters_.push_back({newest_unconfirmed_ = ++newest_, &waiter, deadline});
     ask_.Request();
   }
+
+  // It rises whenever answers that were read until then may no longer be given.
+  uint64_t epoch() const { return epochs_ended_; }
+  // Whether an answer with these deadlines may be out of date, by the owner's clock.
+  bool MayHavePassed(const ShardTime& due, const Answer& answer);
 
   // Reads are numbered as they arrive.
   uint64_t newest() const { return newest_; }
@@ -88,11 +109,10 @@ class ReadQueue {
     bool may_be_early = true;
     std::optional<Answer> early;  // It came before the confirmation.
     uint64_t early_bytes = 0;
-    std::optional<Error> error;
   };
-  struct Given {
+  struct Waiting {
     uint64_t number;
-    Ticket ticket;
+    Waiter* waiter;
     Instant deadline;
   };
   using Entries = std::map<uint64_t, Entry>;
@@ -105,20 +125,18 @@ class ReadQueue {
   void OnFetched(uint64_t number, Result<Answer> answer);
   void Deliver(Entries::iterator read, Result<Answer> answer);
   void OnTimeLogged(uint64_t number, const Result<bool>& logged, Result<Answer> answer);
-  // Withdraws the values of the first so many.
-  void TakeBack(size_t count, const Result<Answer>& instead);
-  void DropGiven(size_t count);
+  void Dismiss(const Error* error);
   void AdvanceSoon();
   void Finish(Entries::iterator read, Result<Answer> answer);
 
+  uint64_t epochs_ended_ = 0;
   Runtime& runtime_;
   const ClusterClock& clock_;
   Host& host_;
   ReadMemory& memory_;
   Entries reads_;
   std::unique_ptr<ByteBudget> range_turns_;  // One for each small read of a range. Made when the first comes.
-  ReadListener* listener_ = nullptr;
-  std::vector<Given> given_;
+  std::vector<Waiting> waiters_;
   uint64_t newest_ = 0;
   uint64_t newest_unconfirmed_ = 0;
   uint64_t confirmed_ = 0;

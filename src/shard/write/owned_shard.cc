@@ -24,14 +24,6 @@ OwnedShard::OwnedShard(WriteContext& context, ShardId shard)
       log_(context.logs.Of(shard)),
       batches_(context, shard),
       read_queue_(context.node.runtime, context.node.clock, *this, context.node.reads),
-      readers_(context.node.runtime, context.node.settings.request_timeout,
-               [this](Query query, Instant deadline, AnswerCallback done) {
-                 read_queue_.Add({std::move(query), deadline}, std::move(done));
-               }),
-      lookups_(context.node.runtime, context.node.settings.request_timeout,
-               [this](Query query, Instant deadline, AnswerCallback done) {
-                 read_queue_.Add({std::move(query), deadline, commit_, true}, std::move(done));
-               }),
       queue_(context, shard, batches_, clock_, *this) {}
 
 void OwnedShard::OnCommitted(const Record& record) {
@@ -214,8 +206,7 @@ void OwnedShard::OnMapChanged() {
   if (!elsewhere()) return;
   queue_.RefuseAll(Moved());
   queue_.ForgetStall();
-  readers_.Flush();
-  lookups_.Flush();
+  context_.reads.Flush();
   read_queue_.FailAll(Moved());
   if (!top_) return;
   context_.scans.ForgetKeys(shard_);
@@ -263,7 +254,9 @@ void OwnedShard::Tick() {
 
 Top* OwnedShard::CurrentTop() { return serving() && top_->applied() >= commit_ ? &top_->top() : nullptr; }
 
-void OwnedShard::LookUp(Query query, AnswerCallback done) { lookups_.Read(std::move(query), std::move(done)); }
+void OwnedShard::LookUp(Query query, AnswerCallback done) {
+  context_.reads.Add(*this, {std::move(query), context_.Deadline(), commit_, true}, std::move(done));
+}
 
 void OwnedShard::AskForConfirmation() {
   if (Leader* leader = log_.serving())
@@ -278,12 +271,10 @@ void OwnedShard::CountRead() {
 
 void OwnedShard::Read(Query query, AnswerCallback done) {
   CountRead();
-  // One that must wait joins no batch, whose other reads would wait with it.
-  if (!batches_.overdue() && batches_.LeavesInDoubt(query))
-    return read_queue_.Add({std::move(query), context_.Deadline()}, std::move(done));
-  if (!batches_.overdue()) return readers_.Read(std::move(query), std::move(done));
+  if (!batches_.overdue()) return context_.reads.Add(*this, {std::move(query), context_.Deadline()}, std::move(done));
   AfterCommit([this, query = std::move(query), done = std::move(done)](const Result<>& ready) mutable {
-    ready ? readers_.Read(std::move(query), std::move(done)) : done(Fail(ready.error()));
+    ready ? context_.reads.Add(*this, {std::move(query), context_.Deadline()}, std::move(done))
+          : done(Fail(ready.error()));
   });
 }
 
@@ -297,15 +288,11 @@ void OwnedShard::AfterCommit(Callback<Result<>> read) {
 }
 
 void OwnedShard::Get(std::string_view key, ReadListener& listener, Ticket ticket) {
-  if (batches_.LeavesInDoubt(key)) {
-    return Read({.keys = {key}, .room = kSmallRoom}, [&listener, ticket](const Result<Answer>& answer) {
-      listener.OnRead({&ticket, 1}, answer);
-    });
-  }
   CountRead();
-  if (!batches_.overdue()) return context_.gets.Add(*this, key, listener, ticket);
+  if (!batches_.overdue()) return context_.reads.Get(*this, key, context_.Deadline(), std::nullopt, listener, ticket);
   AfterCommit([this, key = std::string(key), &listener, ticket](const Result<>& ready) {
-    ready ? context_.gets.Add(*this, key, listener, ticket) : listener.OnRead({&ticket, 1}, Fail(ready.error()));
+    ready ? context_.reads.Get(*this, key, context_.Deadline(), std::nullopt, listener, ticket)
+          : listener.OnRead({&ticket, 1}, Fail(ready.error()));
   });
 }
 

@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "shard/common/applier.h"
-#include "shard/read/get_stage.h"
+#include "shard/read/read_stage.h"
 #include "shard/write/ceiling_loan.h"
 #include "shard/write/purge_cut.h"
 #include "shard/write/restore_desk.h"
@@ -14,7 +14,7 @@ namespace tercet {
 
 // A shard on the write node that owns it, or soon may: its writes, its reads, its top and its side of the deep levels.
 // The top outlives an epoch, so an owner that stays replays nothing.
-class OwnedShard final : GetStage::Shard, ReadQueue::Host, WriteQueue::Source {
+class OwnedShard final : ReadStage::Shard, ReadQueue::Host, WriteQueue::Source {
  public:
   OwnedShard(WriteContext& context, ShardId shard);
 
@@ -101,9 +101,12 @@ class OwnedShard final : GetStage::Shard, ReadQueue::Host, WriteQueue::Source {
 
   void LookUp(Query query, AnswerCallback done) override;
   bool readable() { return log_.serving() != nullptr && serving() && !batches_.in_doubt(); }
-  Top* TopToRead() override { return readable() && !restore_desk_.refuses_reads() ? top_->Show(commit_) : nullptr; }
+  ShardId id() const override { return shard_; }
+  Top* TopToRead(LogIndex /*position*/) override {
+    return readable() && !restore_desk_.refuses_reads() ? top_->Show(commit_) : nullptr;
+  }
   ReadQueue& read_queue() override { return read_queue_; }
-  ReadBatcher& batcher() override { return readers_; }
+  const Leader* leader() override { return log_.serving(); }
   void AskForConfirmation() override;
   bool Fetch(const ReadQueue::Read& read, AnswerCallback done) override;
   bool FetchFromBackup(Leader& leader, const ReadQueue::Read& read, AnswerCallback done);
@@ -123,8 +126,6 @@ class OwnedShard final : GetStage::Shard, ReadQueue::Host, WriteQueue::Source {
   ShardReceipts receipts_{context_, shard_};
   ShardClock clock_{context_.node, batches_.stamped()};
   ReadQueue read_queue_;
-  ReadBatcher readers_;
-  ReadBatcher lookups_;
   WriteQueue queue_;
   RestoreDesk restore_desk_{context_, shard_, batches_, clock_, queue_, *this};
   std::unique_ptr<Applier> top_;

@@ -4,7 +4,7 @@
 #include "scan/scans.h"
 #include "shard/common/outcomes.h"
 #include "shard/common/role.h"
-#include "shard/read/get_stage.h"
+#include "shard/read/read_stage.h"
 #include "shard/write/budget.h"
 #include "shard/write/group_commit.h"
 #include "shard/write/open_batches.h"
@@ -55,7 +55,8 @@ struct WriteContext {
   PendingWrites spare_writes;
   NodeLoad totals;
   uint64_t receipt_bytes = 0;
-  GetStage gets{node.runtime, node.settings.request_timeout, tops};
+  ReadStage reads{node.runtime, tops, node.reads, &logs.read_index(),
+                  [this](std::span<deep::KeyAsk* const> asks) { manifest_owners.Read(asks, node.control.version()); }};
 
   // For a request that starts to wait now.
   Instant Deadline() const { return node.runtime.Now() + node.settings.request_timeout; }

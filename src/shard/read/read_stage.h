@@ -1,0 +1,84 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "deep/read/key_batch.h"
+#include "log/replication/leader.h"
+#include "shard/read/read_queue.h"
+#include "top/memory_search.h"
+#include "top/top.h"
+
+namespace tercet {
+
+// A node's small reads of keys, whatever their shards: GETs, MGETs and the lookups of conditional writes. Each shard
+// has only one or two in a turn of the loop, which is too few to share any cost. So a turn's reads are sought in memory
+// together, what is left goes to each holder as one flat batch, and one echo from each partner confirms them all.
+//
+// An owner reads while it awaits the confirmation. A backup gets that first, since it says how far to apply the log.
+//
+// The invariant of ReadQueue holds here too. All keys of a read are sought at one position, and the deep levels are
+// asked at that position's floor. The stage makes one attempt. A read that can't be made now, fails, meets a deadline
+// that may have passed or outlives its epoch starts again in its shard's queue.
+class ReadStage {
+ public:
+  // An owner's outlives the stage's last turn. A backup's calls Flush and FailAll before it goes.
+  class Shard {
+   public:
+    virtual ~Shard() = default;
+    virtual ShardId id() const = 0;
+    // Null unless a read that has arrived may be answered from it now, once it is confirmed at `position`.
+    virtual Top* TopToRead(LogIndex position) = 0;
+    virtual ReadQueue& read_queue() = 0;
+    // Of an owner that serves.
+    virtual const Leader* leader() { return nullptr; }
+  };
+  // Gives each ask its shard's descent. A backup's answers before it returns.
+  using AskDeep = Callback<std::span<deep::KeyAsk* const>>;
+
+  // `read_index` is null on a backup.
+  ReadStage(Runtime& runtime, Tops& tops, ReadMemory& memory, ReadIndex* read_index, AskDeep ask_deep);
+  ~ReadStage();
+
+  // As Backend::Get. `position` is as in ReadQueue::Read.
+  void Get(Shard& shard, std::string_view key, Instant deadline, std::optional<LogIndex> position,
+           ReadListener& listener, Ticket ticket);
+  // As ReadQueue::Add, which gets ranges and large reads at once.
+  void Add(Shard& shard, ReadQueue::Read read, AnswerCallback done);
+  // Does now what would wait for the end of the turn.
+  void Flush();
+
+ private:
+  class Read;
+  struct Round {
+    NodeId partner;
+    std::vector<Read*> reads;
+  };
+
+  Read& NewRead(Shard& shard, Instant deadline, std::optional<LogIndex> position);
+  void Begin(Read& read);
+  void Stage(Read& read);
+  void Free(Read& read);
+  // Takes as many of the first as make one group, and returns the rest.
+  std::span<Read* const> SeekGroup(std::span<Read* const> reads);
+  void Confirm(Read& read);
+  static void OnEcho(const std::vector<Read*>& reads, const ReadIndex::Echo* echo);
+
+  Runtime& runtime_;
+  Tops& tops_;
+  ReadMemory& memory_;
+  ReadIndex* const read_index_;
+  AskDeep ask_deep_;
+  ReadListener* listener_ = nullptr;
+
+  // A read's record is used again, with its buffers, so a GET allocates nothing.
+  std::vector<std::unique_ptr<Read>> records_;
+  std::vector<Read*> free_;
+  std::vector<Read*> staged_;
+  std::vector<deep::KeyAsk*> asks_;
+  std::vector<Round> rounds_;
+  Deferred flush_;
+  Ticker trim_;
+};
+
+}  // namespace tercet
