@@ -32,17 +32,14 @@ constexpr size_t kMostSurveyedKeys = 32768;
 constexpr uint64_t kMostPageBytes = 256 * kMiB;
 // After this many failed attempts a scan reads on the owners, in case a backup is the cause.
 constexpr uint32_t kMostTriesOnBackups = 2;
+constexpr Duration kAskHeirsEvery = 3ms;
+constexpr Duration kWatchEvery = 20ms;
 
 Duration Doubled(Duration duration, uint32_t times) { return duration * (1 << std::min(times, kMostDoublings)); }
 
 Duration RoundOf(size_t owners) { return kRoundPerOwner * static_cast<int64_t>(owners); }
 
 bool IsTooLong(const Error& error) { return error.message == ScanTooLong().message; }
-
-Party& PartyOf(std::vector<Party>& parties, NodeId node) {
-  const auto at = std::ranges::lower_bound(parties, node, {}, &Party::node);
-  return at != parties.end() && at->node == node ? *at : *parties.insert(at, {node});
-}
 
 double RowsPerTag(const std::vector<Row>& rows) {
   size_t tags = 0;
@@ -105,10 +102,6 @@ void Gathering::AwaitTurn() {
   });
 }
 
-bool Gathering::held_up() const {
-  return met_a_move_ && shared_.runtime.Now() - arrived_at_ > shared_.settings.request_timeout;
-}
-
 Result<> Gathering::FindOwners() {
   const ClusterMap& map = shared_.map;
   if (map.shards.empty()) return Fail(Code::kUnavailable, "this node has not heard from a controller yet");
@@ -124,11 +117,10 @@ Result<> Gathering::FindOwners() {
   }
   // An attempt that can't succeed would cost every other owner a survey or a cut.
   for (const Party& owner : shared_.owners) {
-    const NodeInfo* info = map.Find(owner.node);
-    if (info != nullptr && !info->up && shared_.peers.Suspected(owner.node)) {
-      shared_.runtime.Count("scan.owner_down");
-      return Fail(Code::kUnavailable, fmt::format("{}, the owner of shard {}, is down", info->name, owner.shards[0]));
-    }
+    if (!IsDown(owner.node)) continue;
+    shared_.runtime.Count("scan.owner_down");
+    return Fail(Code::kUnavailable,
+                fmt::format("{}, the owner of shard {}, is down", map.Find(owner.node)->name, owner.shards[0]));
   }
   owners_ = shared_.owners;
   return {};
@@ -136,18 +128,46 @@ Result<> Gathering::FindOwners() {
 
 Result<NodeId> Gathering::SourceOf(ShardId shard) {
   Result<NodeId> owner = OwnerOf(shared_.map, shard);
-  if (!owner || !on_backups_) return owner;
+  return owner && on_backups_ ? BackupOf(shard).value_or(*owner) : owner;
+}
+
+std::optional<NodeId> Gathering::BackupOf(ShardId shard) const {
   const std::vector<NodeId>& readers = shared_.map.shards[shard].readers;
   if (Contains(readers, shared_.peers.self().node)) return shared_.peers.self().node;
   for (size_t i = 0; i < readers.size(); ++i) {
     const NodeId reader = readers[(shard + i) % readers.size()];
     if (!shared_.peers.Suspected(reader)) return reader;
   }
-  return owner;
+  return std::nullopt;
+}
+
+bool Gathering::IsDown(NodeId node) const {
+  const NodeInfo* info = shared_.map.Find(node);
+  return info != nullptr && !info->up && shared_.peers.Suspected(node);
+}
+
+// Its shards have new owners long before a request to it would time out.
+void Gathering::WatchParties() {
+  shared_.runtime.After(kWatchEvery, attempt_life_.Bind([this] {
+    for (const auto& [node, requests] : awaited_) {
+      if (requests > 0 && IsDown(node)) return Retry({Code::kUnavailable, shared_.map.Find(node)->name + " is down"});
+    }
+    WatchParties();
+  }));
 }
 
 template <class M>
-void Gathering::Ask(NodeId node, M request, Lane lane, Duration patience, std::shared_ptr<Responder<M>> done) {
+void Gathering::Ask(NodeId node, M request, Lane lane, Duration patience, Responder<M> done) {
+  ++awaited_[node];
+  Repeat(node, std::move(request), lane, patience,
+         std::make_shared<Responder<M>>([this, node, done = std::move(done)](Result<typename M::Reply> reply) mutable {
+           --awaited_[node];
+           done(std::move(reply));
+         }));
+}
+
+template <class M>
+void Gathering::Repeat(NodeId node, M request, Lane lane, Duration patience, std::shared_ptr<Responder<M>> done) {
   if (!*done) return;
   // The node's own reads give up after `request_timeout`, and only their error can tell an outage from an overload.
   const Duration timeout = shared_.settings.request_timeout;
@@ -163,7 +183,7 @@ void Gathering::Ask(NodeId node, M request, Lane lane, Duration patience, std::s
       lane);
   shared_.runtime.After(patience, attempt_life_.Bind([=, this, request = std::move(request)]() mutable {
     if (*done) shared_.runtime.Count("scan.question_repeated");
-    Ask(node, std::move(request), lane, 2 * patience, done);
+    Repeat(node, std::move(request), lane, 2 * patience, done);
   }));
 }
 
@@ -175,8 +195,7 @@ void Gathering::AskAll(std::vector<Party>& parties, Lane lane, Make make, Take t
       done(reply ? take(party, std::move(*reply)) : Fail(reply.error()));
     };
     Ask<M>(parties[i].node, make(parties[i]), lane,
-           (lane == Lane::kLive ? kRepeatLiveAfter : kRepeatBulkAfter) + RoundOf(parties.size()),
-           std::make_shared<Responder<M>>(std::move(on_reply)));
+           (lane == Lane::kLive ? kRepeatLiveAfter : kRepeatBulkAfter) + RoundOf(parties.size()), std::move(on_reply));
   };
   // Writes wait for a cut and its check. Those are small, and use the links that locating has opened.
   const bool held = lane == Lane::kLive && attempt_;
@@ -188,6 +207,7 @@ void Gathering::AskAll(std::vector<Party>& parties, Lane lane, Make make, Take t
 void Gathering::Begin() {
   began_at_ = shared_.runtime.Now();
   if (const Result<> found = FindOwners(); !found) return Retry(found.error());
+  WatchParties();
   located_.clear();
   few_tags_ = true;
   first_tags_.emplace();
@@ -197,12 +217,13 @@ void Gathering::Begin() {
   AskAll(
       owners_, Lane::kLive,
       [this, tags_wanted](const Party& owner) {
-        return Locate{*NarrowedQuery().range, owner.shards, query_.reverse, tags_wanted};
+        return Locate{*NarrowedQuery().range, owner.shards, query_.reverse, tags_wanted, true, spares_replays()};
       },
-      [this](const Party& owner, const Locate::Reply& reply) -> Result<> {
-        if (!std::ranges::includes(owner.shards, reply.shards))
+      [this](Party& owner, Locate::Reply reply) -> Result<> {
+        if (std::ranges::any_of(reply.shards, [this](ShardId shard) { return shard >= shared_.map.shards.size(); }))
           return Fail(Code::kCorrupt, "an owner named other shards");
         located_.insert(located_.end(), reply.shards.begin(), reply.shards.end());
+        owner.holdings = std::move(reply.holdings);
         few_tags_ &= reply.few_tags;
         if (!reply.first_tags) first_tags_.reset();
         if (first_tags_) first_tags_->insert(first_tags_->end(), reply.first_tags->begin(), reply.first_tags->end());
@@ -220,6 +241,7 @@ size_t Gathering::TagsInPage() const {
 
 void Gathering::OnLocated() {
   round_ = std::max(shared_.runtime.Now() - began_at_, RoundOf(owners_.size()));
+  if (const Result<> chosen = ChooseOwners(owners_, shared_.map); !chosen) return Retry(chosen.error());
   if (sizing_ != Sizing::kNone) return CutInTurn();
   if (const size_t tags = TagsInPage(); tags > 0 && first_tags_ && first_tags_->size() >= tags) {
     std::ranges::sort(*first_tags_, [this](const auto& a, const auto& b) { return Precedes(a, b, query_.reverse); });
@@ -230,6 +252,9 @@ void Gathering::OnLocated() {
   }
   const bool worth_survey = !few_tags_ && !(samples() && query_.limit > kMostSurveyedKeys);
   if ((!worth_survey && !must_survey_) || located_.empty() || survey_stopped_) return CutInTurn();
+  // Two nodes may name a shard that is moving.
+  std::ranges::sort(located_);
+  located_.erase(std::unique(located_.begin(), located_.end()), located_.end());
   shared_.runtime.Count(samples() ? "scan.sampled" : "scan.surveyed");
   reach_.emplace(samples() ? Reach::BySample(query_, *shared_.rows_per_tag, located_, shared_.runtime.Random())
                            : Reach(query_, query_.limit + spare_rows_, located_));
@@ -307,7 +332,9 @@ void Gathering::AskCut() {
                                 ? Duration()
                                 : Doubled(kFirstHold + kRoundsPerHold * round_, conflicts_),
                 .surveyed = sizing_ == Sizing::kSurveyed,
-                .reports_stamps = !holds_stamps_};
+                .reports_stamps = !holds_stamps_,
+                .outlasts_epochs = true,
+                .spares_replays = spares_replays()};
   AskAll(
       owners_, Lane::kLive,
       [cut](const Party& owner) {
@@ -315,28 +342,43 @@ void Gathering::AskCut() {
         own.shards = owner.shards;
         return own;
       },
-      [this](Party& owner, Cut::Reply reply) { return OnCut(owner, std::move(reply)); }, &Gathering::OnAllCut);
+      [this](Party& owner, Cut::Reply reply) {
+        owner.ticket = reply.ticket;
+        owner.pinned = reply.pinned;
+        owner.pieces = std::move(reply.pieces);
+        owner.holdings = std::move(reply.holdings);
+        if (reply.epochs_begun) vouches_since_[owner.node] = *reply.epochs_begun;
+        return Result<>();
+      },
+      &Gathering::OnAllCut);
 }
 
-Result<> Gathering::OnCut(Party& owner, Cut::Reply reply) {
-  owner.ticket = reply.ticket;
-  if (reply.pinned) PartyOf(sources_, owner.node).ticket = reply.ticket;
-  for (Piece& piece : reply.pieces) {
-    const Result<NodeId> source = SourceOf(piece.shard);
-    if (!source) return Fail(source.error());
-    PartyOf(sources_, *source).pieces.push_back(std::move(piece));
-  }
-  return {};
-}
+bool Gathering::spares_replays() const { return failures_on_backups_ < kMostTriesOnBackups; }
 
 void Gathering::OnAllCut() {
   shared_.slowest_cut = slowest_reply_;
-  on_backups_ ? AskPin() : AskCheckAndFetch();
+  if (const Result<> chosen = ChooseOwners(owners_, shared_.map); !chosen) return Retry(chosen.error());
+  for (Party& owner : owners_) {
+    if (owner.pinned) sources_.push_back({.node = owner.node, .ticket = owner.ticket, .without = owner.without});
+    for (Piece& piece : owner.pieces) {
+      if (piece.shard >= shared_.map.shards.size()) return Retry({Code::kCorrupt, "an owner named other shards"});
+      if (Contains(owner.without, piece.shard)) continue;
+      const std::optional<NodeId> backup = BackupOf(piece.shard);
+      // A node keeps one set of snapshots for each attempt.
+      if (!backup && owner.pinned) {
+        failures_on_backups_ = kMostTriesOnBackups;
+        return Retry(ChangingHands(piece.shard).value());
+      }
+      if (!on_backups_) shared_.runtime.Count("scan.replay_spared");
+      PartyOf(backups_, backup.value_or(owner.node)).pieces.push_back(std::move(piece));
+    }
+  }
+  backups_.empty() ? AskCheckAndFetch() : AskPin();
 }
 
 void Gathering::AskPin() {
   AskAll(
-      sources_, Lane::kLive,
+      backups_, Lane::kLive,
       [this](Party& source) {
         return Pin{*attempt_, std::move(source.pieces), query_, kTimeoutsPerScan * shared_.settings.request_timeout,
                    sizing_ == Sizing::kSurveyed};
@@ -352,31 +394,68 @@ void Gathering::AskCheckAndFetch() {
   on_moment_();
   steps_left_ = 2;
   stamped_ = 0;
+  checked_at_ = shared_.runtime.Now();
+  sources_.insert(sources_.end(), backups_.begin(), backups_.end());
   AskAll(
       owners_, Lane::kLive,
       [this](const Party& owner) {
-        return Check{*attempt_, owner.ticket};
+        return Check{*attempt_, owner.ticket, owner.without};
       },
       [this](const Party&, Check::Reply reply) {
         written_ = reply.written;
         stamped_ = std::max(stamped_, reply.stamped);
+        ended_.insert(ended_.end(), reply.ended.begin(), reply.ended.end());
         return written_ ? Fail(Code::kOverloaded, "writes kept landing in the range") : Result<>();
       },
-      &Gathering::OnCheckedOrFetched);
+      &Gathering::AskVouch);
   std::vector<Merge::Source> sources;
   for (Party& source : sources_) {
     auto step = [this, &source](StepSize size, AnswerCallback done) {
       auto on_reply = [done = std::move(done)](Result<Fetch::Reply> reply) mutable {
         done(std::move(reply).map([](Fetch::Reply&& fetched) { return Answer{std::move(fetched.rows)}; }));
       };
-      Ask(source.node, Fetch{*attempt_, source.ticket, size, source.fetches++}, Lane::kBulk,
-          kRepeatBulkAfter + RoundOf(sources_.size()), std::make_shared<Responder<Fetch>>(std::move(on_reply)));
+      Ask<Fetch>(source.node, Fetch{*attempt_, source.ticket, size, source.fetches++, source.without}, Lane::kBulk,
+                 kRepeatBulkAfter + RoundOf(sources_.size()), std::move(on_reply));
     };
     sources.push_back({*NarrowedQuery().range, step});
   }
   merge_.emplace(shared_.runtime, query_, std::move(sources), kMostAsked, shared_.merge_bytes);
   page_.emplace(query_);
   FetchStep();
+}
+
+void Gathering::AskVouch() {
+  if (ended_.empty()) return OnCheckedOrFetched();
+  if (shared_.runtime.Now() - checked_at_ >= kLongestChange) return Retry(ChangingHands(ended_[0].shard).value());
+  heirs_.clear();
+  for (const ShardEpoch& ended : ended_) {
+    const Result<NodeId> owner = OwnerOf(shared_.map, ended.shard);
+    if (!owner) return Retry(owner.error());
+    const std::optional<Proposal>& proposal = shared_.map.shards[ended.shard].proposal;
+    const NodeId heir = proposal ? proposal->next.owner().node : *owner;
+    // An owner of release 0.5.0 can't vouch.
+    if (!vouches_since_.contains(heir) && std::ranges::binary_search(owners_, heir, {}, &Party::node))
+      return Retry(ChangingHands(ended.shard).value());
+    PartyOf(heirs_, heir).ended.push_back(ended);
+  }
+  AskAll(
+      heirs_, Lane::kLive,
+      [this](const Party& heir) {
+        const auto since = vouches_since_.find(heir.node);
+        return Vouch{heir.ended, since != vouches_since_.end() ? std::optional(since->second) : std::nullopt};
+      },
+      [this](const Party& heir, const Vouch::Reply& reply) {
+        vouches_since_[heir.node] = reply.since;
+        std::erase_if(ended_, [&reply](const ShardEpoch& ended) { return Contains(reply.shards, ended.shard); });
+        return Result<>();
+      },
+      &Gathering::OnVouched);
+}
+
+void Gathering::OnVouched() {
+  if (!ended_.empty()) return shared_.runtime.After(kAskHeirsEvery, attempt_life_.Bind([this] { AskVouch(); }));
+  shared_.runtime.Count("scan.outlasted_epoch");
+  OnCheckedOrFetched();
 }
 
 void Gathering::FetchStep() {
@@ -433,12 +512,15 @@ void Gathering::EndAttempt() {
   merge_.reset();
   if (page_) shared_.page_bytes -= page_->bytes();
   page_.reset();
-  if (!attempt_) return;
-  for (const Party& owner : owners_) shared_.peers.Send(owner.node, Release{*attempt_});
-  if (on_backups_) {
-    for (const Party& source : sources_) shared_.peers.Send(source.node, Release{*attempt_});
+  if (attempt_) {
+    for (const Party& owner : owners_) shared_.peers.Send(owner.node, Release{*attempt_});
+    for (const Party& backup : backups_) shared_.peers.Send(backup.node, Release{*attempt_});
   }
   attempt_.reset();
+  backups_.clear();
+  ended_.clear();
+  vouches_since_.clear();
+  awaited_.clear();
 }
 
 void Gathering::Retry(Error why) {
@@ -452,10 +534,10 @@ void Gathering::Retry(Error why) {
     SurveyNextTime();
   }
   const Duration cut_for = attempt_ ? shared_.runtime.Now() - cut_at_ : Duration();
+  if (!backups_.empty() && !written_) ++failures_on_backups_;
   EndAttempt();
   if (why.code == Code::kUnavailable || why.code == Code::kTimeout) shared_.obstacle = why.message;
   if (IsTooLong(last_error_) && !written_ && why.code != Code::kInvalid) setback_ = why.message;
-  met_a_move_ |= IsChangingHands(why);
   last_error_ = std::move(why);
   const bool conflict = std::exchange(written_, false);
   shared_.runtime.Count(conflict ? "scan.conflict" : "scan.retried");

@@ -10,19 +10,11 @@
 #include "peer/peers.h"
 #include "scan/fan_out.h"
 #include "scan/merge.h"
+#include "scan/party.h"
 #include "scan/reach.h"
 #include "scan/turns.h"
 
 namespace tercet::scan {
-
-// A node that a scan asks, and what about.
-struct Party {
-  NodeId node{};
-  std::vector<ShardId> shards;
-  std::vector<Piece> pieces;
-  uint64_t ticket = 0;
-  uint64_t fetches = 0;
-};
 
 // What one node's scans share.
 struct Coordination {
@@ -53,15 +45,13 @@ struct Coordination {
 // One scan across shards: locate, narrow a wide range to the page, cut, check and fetch, again and again until it
 // succeeds or its deadline passes. models/cut.pml is its model.
 //
-// Every cut and pin comes before the moment at which the checks are sent, and every check after it. So if no owner
-// committed a write to the range in between, and none was replaced, the snapshots are all the state at that moment.
+// Every cut and pin comes before the moment at which the checks are sent, and every check after it. So if no shard
+// committed a write to the range in between, the snapshots are all the state at that moment. An owner whose epoch is
+// confirmed knows that by itself. For an epoch that has ended, the owner of the next one must vouch too.
 class Gathering {
  public:
   // The deadline runs from now. `done` may destroy this.
   Gathering(Coordination& shared, Query query, Task on_moment, AnswerCallback done);
-
-  // Whether it has met a shard that was changing hands, and a request's time has passed with no read view.
-  bool held_up() const;
 
  private:
   using Step = void (Gathering::*)();
@@ -70,9 +60,16 @@ class Gathering {
   Result<> FindOwners();
   // Where to read the shard: on a backup if the scan reads there, and else on its owner.
   Result<NodeId> SourceOf(ShardId shard);
+  std::optional<NodeId> BackupOf(ShardId shard) const;
+  // Whether both the controllers and this node have given it up.
+  bool IsDown(NodeId node) const;
+  // Fails the attempt once it waits for such a node.
+  void WatchParties();
   // Repeats the request, at intervals that double from `patience`, until any copy is answered or fails.
   template <class M>
-  void Ask(NodeId node, M request, Lane lane, Duration patience, std::shared_ptr<Responder<M>> done);
+  void Ask(NodeId node, M request, Lane lane, Duration patience, Responder<M> done);
+  template <class M>
+  void Repeat(NodeId node, M request, Lane lane, Duration patience, std::shared_ptr<Responder<M>> done);
   // Sends `make(party)` to each party and gives each reply to `take`. Then runs `next`, or retries on any error.
   template <class Make, class Take>
   void AskAll(std::vector<Party>& parties, Lane lane, Make make, Take take, Step next);
@@ -82,15 +79,17 @@ class Gathering {
   // How many tags the page probably takes, or zero if that is not worth a guess.
   size_t TagsInPage() const;
   bool samples() const { return shared_.rows_per_tag && !must_survey_; }
+  bool spares_replays() const;
   void OnLocated();
   void AskSurvey();
   void OnSurveyed();
   void CutInTurn();
   void AskCut();
-  Result<> OnCut(Party& owner, Cut::Reply reply);
   void OnAllCut();
   void AskPin();
   void AskCheckAndFetch();
+  void AskVouch();
+  void OnVouched();
   void FetchStep();
   void OnFetched(Result<Answer> step);
   void OnCheckedOrFetched();
@@ -106,12 +105,12 @@ class Gathering {
   Task on_moment_;
   AnswerCallback done_;
   const Instant arrived_at_;
-  bool met_a_move_ = false;
   bool on_backups_;
   Error last_error_{Code::kOverloaded, "it waited behind other scans"};
   std::optional<std::string> setback_;  // What last undid an attempt that had fetched some of its steps.
   uint32_t failures_ = 0;
   uint32_t conflicts_ = 0;
+  uint32_t failures_on_backups_ = 0;
 
   std::vector<ShardId> located_;
   bool few_tags_ = true;
@@ -126,11 +125,17 @@ class Gathering {
 
   std::vector<Party> owners_;
   std::vector<Party> sources_;
-  std::optional<uint64_t> attempt_;  // While nodes may have cuts or pins.
+  std::vector<Party> backups_;  // They are to pin pieces.
+  std::vector<Party> heirs_;
+  std::vector<ShardEpoch> ended_;  // Those that nobody has vouched for yet.
+  std::map<NodeId, uint64_t> vouches_since_;
+  std::map<NodeId, size_t> awaited_;  // How many requests each node has yet to answer.
+  std::optional<uint64_t> attempt_;   // While nodes may have cuts or pins.
   Instant began_at_;
   Duration round_{};  // How long it took to hear from all owners.
   Instant cut_after_;
   Instant cut_at_;
+  Instant checked_at_;
   Duration slowest_reply_{};
   Turns::Turn turn_;
   bool written_ = false;

@@ -17,17 +17,17 @@ inline constexpr size_t kFewTags = 32;
 inline constexpr size_t kMostTags = 256;
 
 inline constexpr Duration kLongestHold = 80ms;
+// A scan waits this long for the epoch that follows one that it has cut. A shard that has been sealed for longer is
+// not cut, so that scans which can't end hold up no writes.
+inline constexpr Duration kLongestChange = 1s;
 
 inline Duration KeptFor(Duration wish) { return std::clamp<Duration>(wish, 0s, 30s); }
 
 inline tl::unexpected<Error> TooManyScans() { return Fail(Code::kOverloaded, "a node has too many scans under way"); }
 inline tl::unexpected<Error> Forgotten() { return Fail(Code::kStale, "a node no longer has the scan's snapshot"); }
 
-// Owners of release 0.2.0 say the same.
-inline constexpr const char* kChangingHands = " is changing hands";
 inline tl::unexpected<Error> ChangingHands(ShardId shard) {
-  return Fail(Code::kUnavailable, "shard " + std::to_string(shard) + kChangingHands);
+  return Fail(Code::kUnavailable, "shard " + std::to_string(shard) + " is changing hands");
 }
-inline bool IsChangingHands(const Error& error) { return error.message.ends_with(kChangingHands); }
 
 }  // namespace tercet::scan

@@ -3,6 +3,7 @@
 // What a scan's coordinator asks of owners and backups, in this order. Each gets one message for all its shards.
 
 #include "base/units.h"
+#include "cluster/shard_epoch.h"
 #include "peer/process.h"
 #include "store/query.h"
 
@@ -26,6 +27,12 @@ struct RelayRead {
   ReadShard read;
 };
 
+// How the shards that an owner answers for differ from those that it was asked about.
+struct Holdings {
+  std::vector<ShardEpoch> gained;
+  std::vector<ShardId> lacking;
+};
+
 // Which of an owner's shards may have keys in a range. It fails if the owner could not be cut now. No safety rests on
 // it.
 struct Locate {
@@ -36,12 +43,15 @@ struct Locate {
     Duration rest{};        // For how long its writes should be left alone, after earlier cuts.
     // The first tag prefixes in the range, if it has no other keys among them.
     std::optional<std::vector<std::string>> first_tags;
+    Holdings holdings;
   };
 
   KeyRange range;
   std::vector<ShardId> shards;
   bool reverse = false;
   uint32_t tags_wanted = 0;
+  bool outlasts_epochs = false;  // These two are as in Cut.
+  bool spares_replays = false;
 };
 
 // Which keys lie at the start of a range. The answer only sizes the range that is cut: no safety rests on it.
@@ -83,6 +93,8 @@ struct Cut {
     uint64_t ticket = 0;
     bool pinned = false;        // The owner has snapshots to fetch, under the same ticket.
     std::vector<Piece> pieces;  // For backups to pin.
+    Holdings holdings;
+    std::optional<uint64_t> epochs_begun;  // For Vouch::since.
   };
 
   uint64_t attempt = 0;  // Random.
@@ -94,6 +106,10 @@ struct Cut {
   bool surveyed = false;
   bool every_shard = false;     // Each gets one piece, even if it has no keys. Requires features::kArchive.
   bool reports_stamps = false;  // A stamp of the time of day is no write in the range, and the check tells of it.
+  // The owner also cuts the shards that it has sealed or gained, and its check may name epochs that have ended.
+  // Release 0.5.0 ignores this and the next, and fails the scan at any change of epoch.
+  bool outlasts_epochs = false;
+  bool spares_replays = false;  // Backups are to pin the pieces of a shard whose log the owner is replaying.
 };
 
 // Take snapshots. Sent to backups, while the cuts stand.
@@ -110,16 +126,33 @@ struct Pin {
   bool surveyed = false;  // The pieces together hold about one page.
 };
 
-// Sent once every owner has cut and every piece is pinned. Ends the cut, and succeeds only if every epoch still stands.
+// Sent once every owner has cut and every piece is pinned. Ends the cut, and confirms each epoch that has not ended.
 struct Check {
   static constexpr std::string_view kName = "scan.Check";
   struct Reply {
     bool written = false;  // A write in the range committed during the cut.
     UnixMs stamped = 0;    // The highest time of day that did.
+    // These were sealed, with no write in the range left in doubt. The scan stands only if each is vouched for.
+    std::vector<ShardEpoch> ended;
   };
 
   uint64_t attempt = 0;
   uint64_t ticket = 0;
+  std::vector<ShardId> without;  // Another node's cut counts for these.
+};
+
+// Sent after all checks have passed, to the nodes that are expected to own shards whose epochs have ended. A node
+// vouches for such an epoch if its own directly follows it, began after `since`, and is confirmed. Then all that the
+// shard committed before the checks was seen by the old owner's cut or by this node's. It fails if it never can vouch.
+struct Vouch {
+  static constexpr std::string_view kName = "scan.Vouch";
+  struct Reply {
+    std::vector<ShardId> shards;  // The others' epochs have not begun here.
+    uint64_t since = 0;           // For the next request.
+  };
+
+  std::vector<ShardEpoch> ended;
+  std::optional<uint64_t> since;  // From the node's cut or its last reply. Otherwise it is now.
 };
 
 // The next step of the merged snapshots. They are let go after the last.
@@ -133,6 +166,7 @@ struct Fetch {
   uint64_t ticket = 0;
   std::optional<StepSize> size;  // Release 0.2.0 sends none, and asks or answers with all rows at once.
   uint64_t step = 0;             // How many came before.
+  std::vector<ShardId> without;  // As in Check.
 };
 
 // The attempt has ended. Only saves the wait for its cut and snapshots to expire.

@@ -6,22 +6,59 @@
 #include "scan/holds.h"
 #include "scan/limits.h"
 #include "scan/scans.h"
+#include "scan/tenures.h"
 #include "store/batch.h"
 #include "store/paging.h"
 
 namespace tercet {
 namespace {
 
+// A member may be sealed a moment before its owner is, so a confirmation that fails is tried again for this long.
+constexpr Duration kConfirmAgainFor = 40ms;
+constexpr Duration kConfirmAgainAfter = 5ms;
+
+// What some batches mean to a cut.
+struct Effect {
+  bool written = false;
+  UnixMs stamped = 0;
+
+  void Add(const Effect& other) {
+    written |= other.written;
+    stamped = std::max(stamped, other.stamped);
+  }
+  void Add(std::string_view batch, const scan::Concern& concern) {
+    if (written) return;
+    written = scan::Touches(batch, concern);
+    stamped = std::max(stamped, TakeStamps(batch).wall);
+  }
+};
+
 // One attempt's cut on this node.
 struct OpenCut {
   uint64_t ticket = 0;
   scan::Concern concern;
-  UnixMs stamped = 0;
-  std::vector<ShardEpoch> epochs;
+  bool outlasts_epochs = false;
+  std::vector<ShardEpoch> epochs;  // Sorted by shard.
   std::optional<scan::Cut::Reply> reply;
-  bool watching = true;
-  bool written = false;
+  // Of all that the node committed until the check, in any shard. So it covers the shards that it gains meanwhile.
+  Effect effect;
+  // Of batches that a later epoch may have committed before the check: those left in doubt, and those that committed
+  // here after it. The first kind counts for every shard, and the second for those whose epochs are not confirmed.
+  std::map<ShardId, Effect> tails;
+  std::optional<Instant> checked_at;
+  std::vector<Responder<scan::Check>> checks;
+  uint64_t confirmations = 0;  // That have been asked for.
   Lifetime life;
+
+  ShardEpoch* Find(ShardId shard) {
+    const auto at = std::ranges::lower_bound(epochs, shard, {}, &ShardEpoch::shard);
+    return at != epochs.end() && at->shard == shard ? &*at : nullptr;
+  }
+  void AddToTail(ShardId shard, std::string_view batch) {
+    Effect added;
+    added.Add(batch, concern);
+    if (added.written || added.stamped != 0) tails[shard].Add(added);
+  }
 };
 
 }  // namespace
@@ -33,32 +70,45 @@ class ScanParticipant::Impl {
         host_(host),
         reader_(runtime, peers, host, [this](uint64_t attempt) { Drop(attempt); }),
         directory_(runtime, host, settings.cache_bytes / 2, settings.request_timeout * 2 / 3),
-        holds_(runtime, [&host](ShardId shard) { host.ResumeCommits(shard); }) {
+        holds_(runtime, [&host](ShardId shard) { host.ResumeCommits(shard); }),
+        confirm_again_(runtime, [this] { ConfirmAgain(); }) {
     Serve<scan::ReadShard>(peers);
     Serve<scan::Locate>(peers);
     Serve<scan::Cut>(peers);
     Serve<scan::Check>(peers);
+    Serve<scan::Vouch>(peers);
   }
 
   scan::Holds& holds() { return holds_; }
-  scan::Directory& directory() { return directory_; }
 
-  void SetEpoch(ShardId shard, Epoch epoch) {
-    if (serving_.size() <= shard) serving_.resize(shard + 1);
-    serving_[shard] = epoch;
+  void OnServing(ShardId shard, Epoch epoch, Epoch follows) {
+    if (!tenures_.OnServing(shard, epoch, follows)) return;
+    for (auto& [attempt, cut] : cuts_) {
+      ShardEpoch* known = cut.checked_at || !cut.outlasts_epochs ? nullptr : cut.Find(shard);
+      if (known != nullptr && known->epoch == follows) known->epoch = epoch;
+    }
+  }
+
+  void OnSealed(ShardId shard) {
+    tenures_.OnSealed(shard, runtime_.Now());
+    if (!cuts_.empty()) confirm_again_.Request();
+  }
+
+  void OnLeftInDoubt(ShardId shard, std::string_view batch) {
+    directory_.OnWritten(shard, batch);
+    tenures_.OnLeftInDoubt(shard, batch);
+    for (auto& [attempt, cut] : cuts_) cut.AddToTail(shard, batch);
+  }
+
+  void ForgetKeys(ShardId shard) {
+    directory_.Forget(shard);
+    tenures_.Forget(shard);
   }
 
   void OnCommitted(ShardId shard, std::string_view batch) {
     directory_.OnWritten(shard, batch);
-    if (cuts_.empty()) return;
-    UnixMs stamped = 0;
-    VisitBatch(
-        batch, [&stamped](const ShardTime& stamp) { stamped = std::max(stamped, stamp.wall); }, [](const Entry&) {});
-    for (auto& [attempt, cut] : cuts_) {
-      if (!cut.watching || cut.written) continue;
-      cut.written = scan::Touches(batch, cut.concern);
-      cut.stamped = std::max(cut.stamped, stamped);
-    }
+    for (auto& [attempt, cut] : cuts_)
+      cut.checked_at ? cut.AddToTail(shard, batch) : cut.effect.Add(batch, cut.concern);
   }
 
  private:
@@ -66,14 +116,6 @@ class ScanParticipant::Impl {
   void Serve(Peers& peers) {
     peers.Serve<M>(life_.Bind(
         [this](const Process&, M request, Responder<M> respond) { On(std::move(request), std::move(respond)); }));
-  }
-
-  Result<> CheckServing(const std::vector<ShardId>& shards) const {
-    if (!std::ranges::is_sorted(shards)) return Fail(Code::kInvalid, "a scan's shards are out of order");
-    for (const ShardId shard : shards) {
-      if (shard >= serving_.size() || serving_[shard] == Epoch{}) return scan::ChangingHands(shard);
-    }
-    return {};
   }
 
   void On(scan::ReadShard read, Responder<scan::ReadShard> respond) {
@@ -86,20 +128,27 @@ class ScanParticipant::Impl {
     });
   }
 
-  void Locate(const scan::Locate& locate, Responder<scan::Locate> respond) {
-    if (const Result<> serving = CheckServing(locate.shards); !serving) return respond(Fail(serving.error()));
+  void Locate(scan::Locate& locate, Responder<scan::Locate> respond) {
+    Result<scan::Tenures::Held> held = tenures_.HeldFor(locate.shards, locate.outlasts_epochs, runtime_.Now());
+    if (!held) return respond(Fail(held.error()));
+    locate.shards = std::move(held->shards);
     if (IsEmpty(locate.range)) return respond(Fail(Code::kInvalid, "a scan needs a range"));
     if (host_.InDoubt()) return respond(Fail(Code::kUnavailable, "a write's outcome is not yet known"));
     const scan::Directory::Found found = directory_.Find(locate.range, locate.shards);
     scan::Locate::Reply reply{.few_tags = found.by_tag && found.pieces.size() <= scan::kFewTags,
                               .rest = holds_.Rest(),
-                              .first_tags = directory_.FirstTags(locate)};
-    for (const scan::Piece& piece : found.pieces) reply.shards.push_back(piece.shard);
+                              .first_tags = directory_.FirstTags(locate),
+                              .holdings = std::move(held->holdings)};
+    // A survey would wait for a shard that is sealed.
+    for (const scan::Piece& piece : found.pieces) {
+      if (tenures_.Serves(piece.shard)) reply.shards.push_back(piece.shard);
+    }
     std::ranges::sort(reply.shards);
     reply.shards.erase(std::unique(reply.shards.begin(), reply.shards.end()), reply.shards.end());
     // A shard that is replaying its log is waited for here, where that holds up no write.
     scan::FanOut(reply.first_tags && !found.by_tag ? 0 : reply.shards.size(),
-                 life_.Bind([this, shards = reply.shards](size_t i, scan::Done done) {
+                 life_.Bind([this, shards = reply.shards, spares = locate.spares_replays](size_t i, scan::Done done) {
+                   if (spares && host_.ReadsOnBackup(shards[i])) return done({});
                    host_.Pin(shards[i], 0, {},
                              [done = std::move(done)](Result<std::unique_ptr<ReadView>> pinned) mutable {
                                done(pinned ? Result<>() : Fail(pinned.error()));
@@ -119,24 +168,31 @@ class ScanParticipant::Impl {
     }
     if (!request.query.range) return respond(Fail(Code::kInvalid, "a scan needs a range"));
     if (cuts_.size() >= scan::kMostUnderWay) return respond(scan::TooManyScans());
-    if (const Result<> serving = CheckServing(request.shards); !serving) return respond(Fail(serving.error()));
+    Result<scan::Tenures::Held> held = tenures_.HeldFor(request.shards, request.outlasts_epochs, runtime_.Now());
+    if (!held) return respond(Fail(held.error()));
+    request.shards = std::move(held->shards);
 
     OpenCut& cut = Open(request);
-    auto finish =
-        cut.life.Bind([this, &cut, attempt, respond = std::move(respond)](Result<scan::Cut::Reply> reply) mutable {
-          reply ? void(cut.reply = *reply) : Drop(attempt);
-          respond(std::move(reply));
-        });
-    std::vector<scan::Piece> pieces = PiecesOf(request);
-    if (request.for_backups || pieces.empty()) {
-      return finish(Announce(pieces).map([&] { return scan::Cut::Reply{cut.ticket, false, std::move(pieces)}; }));
+    scan::Cut::Reply reply{
+        .ticket = cut.ticket, .holdings = std::move(held->holdings), .epochs_begun = tenures_.begun()};
+    std::vector<scan::Piece> own;
+    for (scan::Piece& piece : PiecesOf(request)) {
+      const bool for_backup = request.for_backups || (request.spares_replays && host_.ReadsOnBackup(piece.shard));
+      if (for_backup) piece.position = host_.Announce(piece.shard);
+      (for_backup ? reply.pieces : own).push_back(std::move(piece));
     }
-    reader_.Pin({attempt, std::move(pieces), std::move(request.query), request.keep_for, request.surveyed}, cut.ticket,
-                [ticket = cut.ticket, finish = std::move(finish)](const Result<scan::Pin::Reply>& pinned) mutable {
-                  // Snapshots from an earlier copy of the request belong to another cut.
-                  if (pinned && pinned->ticket != ticket) return finish(scan::Forgotten());
-                  finish(pinned.map([](scan::Pin::Reply pins) { return scan::Cut::Reply{pins.ticket, true}; }));
-                });
+    reply.pinned = !own.empty();
+    auto finish = cut.life.Bind([this, &cut, attempt, reply = std::move(reply),
+                                 respond = std::move(respond)](Result<scan::Pin::Reply> pinned) mutable {
+      // Snapshots from an earlier copy of the request belong to another cut.
+      if (pinned && pinned->ticket != cut.ticket) pinned = scan::Forgotten();
+      if (pinned) return respond(cut.reply.emplace(std::move(reply)));
+      Drop(attempt);
+      respond(Fail(pinned.error()));
+    });
+    if (own.empty()) return finish(scan::Pin::Reply{cut.ticket});
+    reader_.Pin({attempt, std::move(own), std::move(request.query), request.keep_for, request.surveyed}, cut.ticket,
+                std::move(finish));
   }
 
   std::vector<scan::Piece> PiecesOf(const scan::Cut& request) {
@@ -152,40 +208,89 @@ class ScanParticipant::Impl {
     cut.ticket = runtime_.Random();
     cut.concern = {*request.query.range, !request.reports_stamps};
     cut.epochs.reserve(request.shards.size());
-    for (const ShardId shard : request.shards) cut.epochs.push_back({shard, serving_[shard]});
+    cut.outlasts_epochs = request.outlasts_epochs;
+    for (const ShardId shard : request.shards) {
+      cut.epochs.push_back({shard, tenures_.EpochOf(shard)});
+      for (const std::string& batch : tenures_.TailOf(shard)) cut.AddToTail(shard, batch);
+    }
     holds_.Begin(cut.ticket, cut.concern, request.hold_for);
     runtime_.After(scan::KeptFor(request.keep_for),
                    cut.life.Bind([this, attempt = request.attempt] { Drop(attempt); }));
     return cut;
   }
 
-  Result<> Announce(std::vector<scan::Piece>& pieces) {
-    for (scan::Piece& piece : pieces) {
-      const Result<LogIndex> position = host_.Announce(piece.shard);
-      if (!position) return Fail(position.error());
-      piece.position = *position;
-    }
-    return {};
-  }
-
   void On(scan::Check check, Responder<scan::Check> respond) {
     const auto found = cuts_.find(check.attempt);
     if (found == cuts_.end() || found->second.ticket != check.ticket) return respond(checked_.Find(check.ticket));
     OpenCut& cut = found->second;
-    cut.watching = false;
-    holds_.End(cut.ticket);
-    auto finish = cut.life.Bind([this, check, reply = scan::Check::Reply{cut.written, cut.stamped},
-                                 respond = std::move(respond)](const Result<>& stands) mutable {
-      if (stands) checked_.Keep(check.ticket, reply);
-      Drop(check.attempt);
-      respond(stands.map([reply] { return reply; }));
-    });
-    if (cut.written) return finish(Result<>());
-    // A later epoch, here or elsewhere, may have committed writes that the cut has not seen.
-    for (const auto& [shard, epoch] : cut.epochs) {
-      if (serving_[shard] != epoch) return finish(scan::ChangingHands(shard));
+    cut.checks.push_back(std::move(respond));
+    if (!cut.checked_at) {
+      cut.checked_at = runtime_.Now();
+      holds_.End(cut.ticket);
+      std::erase_if(cut.epochs, [&check](const ShardEpoch& each) { return Contains(check.without, each.shard); });
+      for (const auto& [shard, tail] : cut.tails) {
+        if (cut.Find(shard) != nullptr) cut.effect.Add(tail);
+      }
     }
-    host_.Confirm(cut.epochs, std::move(finish));
+    Confirm(check.attempt, cut);
+  }
+
+  // Any confirmation that was asked for after the check will do, so the first to succeed answers it.
+  void Confirm(uint64_t attempt, OpenCut& cut) {
+    std::vector<ShardEpoch> standing;
+    standing.reserve(cut.epochs.size());
+    scan::Check::Reply reply;
+    Effect effect = cut.effect;
+    for (const ShardEpoch& each : cut.epochs) {
+      const bool stands = tenures_.Serves(each.shard) && tenures_.EpochOf(each.shard) == each.epoch;
+      (stands ? standing : reply.ended).push_back(each);
+      if (!stands && cut.tails.contains(each.shard)) effect.Add(cut.tails[each.shard]);
+    }
+    reply.written = effect.written;
+    reply.stamped = effect.stamped;
+    if (reply.written) return EndCheck(attempt, std::move(reply));
+    if (!reply.ended.empty() && !cut.outlasts_epochs)
+      return EndCheck(attempt, scan::ChangingHands(reply.ended[0].shard));
+    auto on_confirmed = [this, attempt, &cut, number = ++cut.confirmations,
+                         reply = std::move(reply)](const Result<>& confirmed) mutable {
+      if (confirmed) return EndCheck(attempt, std::move(reply));
+      if (number != cut.confirmations) return;
+      if (runtime_.Now() - *cut.checked_at >= kConfirmAgainFor) return EndCheck(attempt, Fail(confirmed.error()));
+      runtime_.After(kConfirmAgainAfter, cut.life.Bind([this, attempt, &cut] { Confirm(attempt, cut); }));
+    };
+    host_.Confirm(std::move(standing), cut.life.Bind(std::move(on_confirmed)));
+  }
+
+  // An epoch that has ended may never be confirmed.
+  void ConfirmAgain() {
+    for (auto next = cuts_.begin(); next != cuts_.end();) {
+      auto& [attempt, cut] = *next++;
+      if (cut.checked_at) Confirm(attempt, cut);
+    }
+  }
+
+  void EndCheck(uint64_t attempt, const Result<scan::Check::Reply>& reply) {
+    OpenCut& cut = cuts_.at(attempt);
+    if (reply) checked_.Keep(cut.ticket, *reply);
+    std::vector<Responder<scan::Check>> checks = std::move(cut.checks);
+    Drop(attempt);
+    for (Responder<scan::Check>& respond : checks) respond(reply);
+  }
+
+  void On(const scan::Vouch& vouch, Responder<scan::Vouch> respond) {
+    scan::Vouch::Reply reply{.since = vouch.since.value_or(tenures_.begun())};
+    std::vector<ShardEpoch> successors;
+    for (const ShardEpoch& ended : vouch.ended) {
+      const scan::Tenures::Succession succession = tenures_.SuccessionOf(ended, reply.since);
+      if (succession == scan::Tenures::Succession::kUnknown) return respond(scan::ChangingHands(ended.shard));
+      if (succession == scan::Tenures::Succession::kNotYet || Contains(reply.shards, ended.shard)) continue;
+      reply.shards.push_back(ended.shard);
+      successors.push_back({ended.shard, tenures_.EpochOf(ended.shard)});
+    }
+    if (successors.empty()) return respond(std::move(reply));
+    host_.Confirm(std::move(successors), [reply, respond = std::move(respond)](const Result<>& confirmed) mutable {
+      respond(confirmed.map([&reply] { return std::move(reply); }));
+    });
   }
 
   void Drop(uint64_t attempt) {
@@ -197,8 +302,9 @@ class ScanParticipant::Impl {
   ScanReader reader_;
   scan::Directory directory_;
   scan::Holds holds_;
+  Deferred confirm_again_;  // Deferred, since a seal tells of its tail afterwards.
   scan::LastWords<scan::Check::Reply> checked_;
-  std::vector<Epoch> serving_;        // By shard. Zero for one that this node does not serve.
+  scan::Tenures tenures_;
   std::map<uint64_t, OpenCut> cuts_;  // By attempt.
   Lifetime life_;
 };
@@ -208,15 +314,13 @@ ScanParticipant::ScanParticipant(Runtime& runtime, const Settings& settings, Pee
 
 ScanParticipant::~ScanParticipant() = default;
 
-void ScanParticipant::OnServing(ShardId shard, Epoch epoch) { impl_->SetEpoch(shard, epoch); }
+void ScanParticipant::OnServing(ShardId shard, Epoch epoch, Epoch follows) { impl_->OnServing(shard, epoch, follows); }
 
-void ScanParticipant::OnSealed(ShardId shard) { impl_->SetEpoch(shard, {}); }
+void ScanParticipant::OnSealed(ShardId shard) { impl_->OnSealed(shard); }
 
-void ScanParticipant::OnLeftInDoubt(ShardId shard, std::string_view batch) {
-  impl_->directory().OnWritten(shard, batch);
-}
+void ScanParticipant::OnLeftInDoubt(ShardId shard, std::string_view batch) { impl_->OnLeftInDoubt(shard, batch); }
 
-void ScanParticipant::ForgetKeys(ShardId shard) { impl_->directory().Forget(shard); }
+void ScanParticipant::ForgetKeys(ShardId shard) { impl_->ForgetKeys(shard); }
 
 bool ScanParticipant::MayCommit(ShardId shard, std::string_view batch) { return !impl_->holds().Blocks(shard, batch); }
 

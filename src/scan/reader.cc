@@ -57,7 +57,8 @@ void ScanReader::Survey(scan::Survey survey, Responder<scan::Survey> respond) {
                   .step = survey.may_stop ? std::optional(size) : std::nullopt,
                   .as_logged = true},
                  [reply, i, done = std::move(done)](Result<Answer> answer) mutable {
-                   if (!answer) return done(Fail(answer.error()));
+                   // Without a shard that has moved, the range that is cut is only a little wider.
+                   if (!answer) return done(answer.error().code == Code::kMoved ? Result<>() : Fail(answer.error()));
                    reply->stopped |= TakeStop(answer->rows).has_value();
                    for (Row& row : answer->rows) reply->parts[i].push_back({std::move(row.key), row.size});
                    done({});
@@ -120,6 +121,7 @@ void ScanReader::Fetch(NodeId asker, scan::Fetch fetch, Responder<scan::Fetch> r
     std::vector<scan::Merge::Source> sources;
     sources.reserve(pins.snapshots.size());
     for (size_t i = 0; i < pins.snapshots.size(); ++i) {
+      if (Contains(fetch.without, pins.request.pieces[i].shard)) continue;
       sources.push_back({pins.request.pieces[i].range,
                          [read_view = std::move(pins.snapshots[i])](StepSize size, AnswerCallback done) {
                            read_view->Step(size, std::move(done));

@@ -11,11 +11,14 @@
 
 namespace tercet {
 
-// What a scan across shards needs from a write node. Its Pin is at the commit position or later.
+// What a scan across shards needs from a write node. Its Pin is at the commit position or later. Pin and
+// Announce also work on a shard that is sealed, until ForgetKeys.
 class ScanHost : public ScanSource {
  public:
   // Tells the shard's backups the commit position, and returns it.
-  virtual Result<LogIndex> Announce(ShardId shard) = 0;
+  virtual LogIndex Announce(ShardId shard) = 0;
+  // Whether the node is still replaying the shard's log, and a backup could be read instead.
+  virtual bool ReadsOnBackup(ShardId shard) = 0;
   // Whether a write that was answered with kUncertain may still commit.
   virtual bool InDoubt() = 0;
   // Succeeds if, for each epoch, another member says after this call that it stands.
@@ -33,8 +36,9 @@ class ScanParticipant {
   ScanParticipant(Runtime& runtime, const Settings& settings, Peers& peers, ScanHost& host);
   ~ScanParticipant();
 
-  // The node has begun to serve an epoch of the shard, or has ceased to.
-  void OnServing(ShardId shard, Epoch epoch);
+  // The node has begun to serve an epoch of the shard, or has ceased to. `follows` is the epoch whose records come
+  // just before this one's in the log, or zero if a salvage lies between them.
+  void OnServing(ShardId shard, Epoch epoch, Epoch follows);
   void OnSealed(ShardId shard);
   // The batch had not committed when its epoch was sealed, and the next may take it over.
   void OnLeftInDoubt(ShardId shard, std::string_view batch);
@@ -65,8 +69,6 @@ class ScanCoordinator {
       Query query, AnswerCallback done, Task on_moment = [] {});
   // Reads one shard at its owner, whichever node that is or becomes. Fails as Gather does.
   void ReadThroughOwner(ShardId shard, Query query, AnswerCallback done);
-  // Whether a scan has long been kept from its read view by shards that change hands.
-  bool held_up() const;
 
  private:
   class Impl;

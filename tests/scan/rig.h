@@ -33,10 +33,17 @@ class FakeOwner : public ScanHost {
     peers.SetDirectory([&map](NodeId node) { return map.nodes.at(node).address; });
   }
 
-  void Serve(ShardId id, Shard shard) {
-    participant.ForgetKeys(id);
-    participant.OnServing(id, shard.epoch);
+  void Serve(ShardId id, Shard shard, Epoch follows = {}) {
+    const auto last = shards.find(id);
+    if (last != shards.end()) Seal(id);
+    if (last == shards.end() || last->second.epoch != follows) participant.ForgetKeys(id);
+    participant.OnServing(id, shard.epoch, follows);
     shards[id] = std::move(shard);
+  }
+
+  void Seal(ShardId id) {
+    shards.at(id).deposed = true;
+    participant.OnSealed(id);
   }
 
   // `done` says whether it was committed.
@@ -59,14 +66,17 @@ class FakeOwner : public ScanHost {
     done(std::make_unique<Copy>(*this, shards[shard].data, std::move(query)));
   }
 
-  Result<LogIndex> Announce(ShardId) override { return 0; }
+  LogIndex Announce(ShardId) override { return 0; }
+  bool ReadsOnBackup(ShardId) override { return false; }
   bool InDoubt() override { return false; }
 
   void Confirm(std::vector<ShardEpoch> epochs, Callback<Result<>> done) override {
+    if (auto hook = std::exchange(before_confirm, nullptr)) hook();
     for (const auto& [shard, epoch] : epochs) {
       if (!shards.at(shard).deposed) continue;
+      Seal(shard);
+      participant.ForgetKeys(shard);
       shards.erase(shard);
-      participant.OnSealed(shard);
       return done(Fail(Code::kMoved, "the epoch has ended"));
     }
     done({});
@@ -84,6 +94,7 @@ class FakeOwner : public ScanHost {
   ScanCoordinator coordinator;
   std::map<ShardId, Shard> shards;
   Task before_pin;
+  Task before_confirm;
   size_t surveyed_keys = 0;
   Duration held_for{};
   bool takes_steps = true;  // Otherwise its snapshots give all their rows at once.
@@ -173,13 +184,22 @@ class Cluster {
   void Move(ShardId shard, FakeOwner& to) {
     FakeOwner::Shard moved = owner_of_[shard]->shards.at(shard);
     owner_of_[shard]->shards.at(shard).deposed = true;
-    ++moved.epoch.number;
-    to.Serve(shard, std::move(moved));
+    moved.deposed = false;
+    const Epoch follows = std::exchange(moved.epoch, {moved.epoch.number + 1});
+    to.Serve(shard, std::move(moved), follows);
     owner_of_[shard] = &to;
   }
 
+  // The map tells of a move that has not happened yet.
+  void Propose(ShardId shard, FakeOwner& to) {
+    map.shards[shard].proposal = Proposal{.next = Placement{.members = {to.peers.self()}}};
+    ++map.version;
+  }
+
   void Publish(ShardId shard) {
-    map.shards[shard].active = Placement{.members = {owner_of_[shard]->peers.self()}};
+    map.shards[shard].proposal.reset();
+    map.shards[shard].active =
+        Placement{.epoch = owner_of_[shard]->shards.at(shard).epoch, .members = {owner_of_[shard]->peers.self()}};
     ++map.version;
   }
 

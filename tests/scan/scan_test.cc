@@ -3,6 +3,7 @@
 
 #include <numeric>
 
+#include "scan/limits.h"
 #include "scan/messages.h"
 #include "scan/rig.h"
 #include "store/paging.h"
@@ -365,7 +366,8 @@ TEST_F(ScanOfManyOwners, LetsTheCoordinatorsHeartbeatsThrough) {
 
 TEST_F(ScanOfManyOwners, CutsNoOwnerWhileOneIsNotReady) {
   FakeOwner& first = *std::ranges::min_element(cluster.owners, {}, [](auto& owner) { return owner.peers.self().node; });
-  first.participant.OnSealed(first.shards.begin()->first);
+  first.Seal(first.shards.begin()->first);
+  cluster.world.RunFor(scan::kLongestChange);
   coordinator.coordinator.Gather(kEverything, [](const Result<Answer>&) {});
   ASSERT_TRUE(cluster.world.RunUntil([&] { return cluster.world.counter("scan.retried") > 0; }, 1s));
   cluster.world.RunFor(100us);

@@ -66,7 +66,8 @@ using EncodedTypes = std::tuple<
     LogFrame, Seal, FetchRecords, AskStanding, AskReached, AskSuccessors, CallRoll, TellMarks,
     deep::Publish, deep::HolderState, deep::Offer, deep::Stage, deep::Staged, deep::Install, deep::AskRelease,
     deep::ListFiles, deep::FetchChunk, deep::DoubtFile, deep::DeepQueries, VerifyFiles,
-    scan::ReadShard, scan::RelayRead, scan::Locate, scan::Survey, scan::Cut, scan::Pin, scan::Check, scan::Fetch, scan::Release,
+    scan::ReadShard, scan::RelayRead, scan::Locate, scan::Survey, scan::Cut, scan::Pin, scan::Check, scan::Vouch,
+    scan::Fetch, scan::Release,
     ReadForOwner, LendCeiling, ShortenLog, AskRoom, RecallManifest, RelayRecall, RelayListing, LogTime,
     // The archive.
     archive::Label, archive::Contents, archive::Receipt, archive::Base, archive::Snapshot, ArchiveLink::File, control::ArchiveRecord, control::StartArchive,

@@ -146,7 +146,7 @@ TEST_F(ScanInResize, NoneIsRefused) {
     ASSERT_EQ(client.Run(Prefix("{m")).found, Values(10, "v"));
   }
   EXPECT_GT(world.counter("log.epoch_opened"), epochs + 100);
-  EXPECT_GT(world.counter("scan.retried"), 0);
+  EXPECT_GT(world.counter("scan.outlasted_epoch"), 0);
 }
 
 // Each move takes a while, and the next has always begun before it ends.
@@ -162,7 +162,8 @@ TEST_F(ScanInResize, NoneIsRefusedThoughMovesWouldLeaveNoGapForLongerThanAScanMa
     ASSERT_EQ(scan.error, "");
     ASSERT_EQ(scan.found, Values(10, "v"));
   }
-  EXPECT_GT(world.counter("control.lull"), 0);
+  EXPECT_GT(world.counter("scan.outlasted_epoch"), 0);
+  EXPECT_EQ(world.counter("control.lull"), 0);
   EXPECT_TRUE(Succeeded(cluster.AwaitHealthy()));
 }
 

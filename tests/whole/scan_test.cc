@@ -88,8 +88,7 @@ TEST_F(Scans, OneSentToABackupReadsOnBackupsWhileTheyCan) {
   EXPECT_EQ(reader.Run(Prefix("{"), "backup-1").found, Values(5, "v"));
 }
 
-// An owner that stays does not see the writes that the epoch change commits for it.
-TEST_F(Scans, ASnapshotDoesNotOutliveItsEpoch) {
+TEST_F(Scans, ASnapshotOutlivesItsEpochIfTheOwnerStays) {
   Put("k", "v");
   world.SlowLink(cluster.host("write-1"), cluster.host("backup-1"), {20ms});
   ASSERT_EQ(reader.Run(Prefix("k"), "backup-1").found, Values{"v"});
@@ -98,10 +97,12 @@ TEST_F(Scans, ASnapshotDoesNotOutliveItsEpoch) {
   const uint64_t pinned = world.counter("scan.pieces_pinned");
   const auto scan = Begin(reader, Prefix("k"), "backup-1");
   ASSERT_TRUE(world.RunUntil([&] { return world.counter("scan.pieces_pinned") > pinned; }, 1s));
+  const Epoch before = cluster.PlacementOf("k").epoch;
   Start("backup-2");
   world.RunFor(5s);
   EXPECT_EQ(scan->value().found, Values{"v"});
-  EXPECT_GT(world.counter("scan.retried"), 0);
+  EXPECT_GT(cluster.PlacementOf("k").epoch, before);
+  EXPECT_EQ(world.counter("scan.retried"), 0);
 }
 
 }  // namespace

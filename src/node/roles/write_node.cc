@@ -138,7 +138,6 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
     report.load.debt_bytes = budget_.debt_bytes();
     report.load.debt_limit_bytes = node_.settings.debt_limit_bytes;
     report.load.top_bytes = tops_.bytes();
-    report.scan_held_up = coordinator_.held_up();
     report.shards_kept = static_cast<uint32_t>(logs_.ShardsKept().size());
   }
 
@@ -209,12 +208,8 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
     if (OwnedShard* owned = Route(shard)) return owned->Pin(std::move(query), std::move(done));
     done(Fail(NotHere()));
   }
-  Result<LogIndex> Announce(ShardId shard) override {
-    Leader* leader = logs_.Of(shard).serving();
-    if (leader == nullptr) return Fail(Down());
-    leader->Announce();
-    return leader->commit();
-  }
+  LogIndex Announce(ShardId shard) override { return Of(shard).AnnounceCommit(); }
+  bool ReadsOnBackup(ShardId shard) override { return Of(shard).ReadsOnBackup(); }
   bool InDoubt() override {
     std::erase_if(in_doubt_, [](OwnedShard* shard) { return !shard->batches().in_doubt() || shard->elsewhere(); });
     return !in_doubt_.empty();

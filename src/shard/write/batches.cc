@@ -129,7 +129,7 @@ void Batches::OnCommitted(const Record& record) {
 void Batches::OnSealed() {
   Flush();
   for (Batch& batch : std::exchange(in_log_, {})) {
-    context_.scans.OnLeftInDoubt(shard_, batch.entries);
+    context_.scans.OnLeftInDoubt(shard_, batch.record.batch());
     Settle(batch);
     orphans_.push_back(std::move(batch));
   }

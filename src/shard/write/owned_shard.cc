@@ -63,9 +63,10 @@ void OwnedShard::BeginServing(const Leader& leader) {
   const Lineage& lineage = leader.opening().lineage;
   // The log goes straight on from the epoch last served here. Another owner's epoch, or a salvage's leap, would lie
   // between the two.
-  const bool continues = std::exchange(served_, leader.epoch()) == lineage.At(leader.opening().index() - 1).epoch;
+  const Epoch follows = lineage.At(leader.opening().index() - 1).epoch;
+  const bool continues = std::exchange(served_, leader.epoch()) == follows;
   if (!continues || leader.opening().salvaged) context_.scans.ForgetKeys(shard_);
-  context_.scans.OnServing(shard_, leader.epoch());
+  context_.scans.OnServing(shard_, leader.epoch(), leader.opening().salvaged ? Epoch() : follows);
   serving_since_ = context_.node.runtime.Now();
   if (!top_) {
     top_ = std::make_unique<Applier>(context_.node.runtime, context_.tops, shard_, log_,
@@ -358,11 +359,25 @@ Error OwnedShard::Excuse(std::optional<Error> last) {
 }
 
 void OwnedShard::Pin(Query query, SnapshotCallback done) {
-  if (log_.serving() == nullptr || !top_) return done(Fail(Down()));
+  if (!top_) return done(Fail(Down()));
   if (restore_desk_.refuses_reads()) return done(Fail(restore_desk_.RefusalOfReads()));
   // A scan asks for an empty view before it cuts, where a wait holds up no write.
-  const LogIndex position = batches_.overdue() && !query.range ? log_.serving()->last() : commit_;
+  const LogIndex position =
+      log_.serving() != nullptr && batches_.overdue() && !query.range ? log_.serving()->last() : commit_;
   top_->Pin(position, std::move(query), context_.Deadline(), std::move(done));
+}
+
+LogIndex OwnedShard::AnnounceCommit() {
+  Leader* leader = log_.serving();
+  if (leader == nullptr) return commit_;
+  leader->Announce();
+  return leader->commit();
+}
+
+bool OwnedShard::ReadsOnBackup() {
+  if (!replaying() || !readable() || top_->applied() >= commit_ || restore_desk_.refuses_reads()) return false;
+  return !std::ranges::all_of(log_.serving()->Readers(),
+                              [this](NodeId id) { return context_.node.peers.Suspected(id); });
 }
 
 bool OwnedShard::idle_log_is_long() const { return log_bytes() > kIdleLogBytes + install_bytes_; }

@@ -26,6 +26,8 @@ class OwnedShard final : GetStage::Shard, ReadQueue::Host, WriteQueue::Source {
   // These have the meanings that ScanHost gives them.
   void Read(Query query, AnswerCallback done);
   void Pin(Query query, SnapshotCallback done);
+  LogIndex AnnounceCommit();
+  bool ReadsOnBackup();
   // These two are as Backend has them.
   Fate FateOf(WriteId id, const Moment& since, uint64_t latest_epoch);
   void Get(std::string_view key, ReadListener& listener, Ticket ticket);
