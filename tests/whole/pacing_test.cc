@@ -69,6 +69,66 @@ TEST_F(PacingWithMemory, AHeavyStreamFlushesLessOftenOnlyWhileCommitsAreBehind) 
   EXPECT_THAT(flushes_in_120ms(20ms), testing::AllOf(testing::Ge(9U), testing::Le(11U)));
 }
 
+class LongBeats : public PacingWithMemory {
+ protected:
+  // Sends 4,000 writes a second on its own schedule, and gives the slowest one's time.
+  Duration Stream(Duration length) {
+    const auto slowest = std::make_shared<Duration>();
+    for (const Instant end = world.Now() + length; world.Now() < end; world.RunFor(250us)) {
+      client.Submit(
+          Set("k" + std::to_string(sent++), "v"),
+          [this, slowest, at = world.Now()](const check::Operation& done) {
+            EXPECT_EQ(done.error, "");
+            *slowest = std::max(*slowest, world.Now() - at);
+          },
+          "write-1");
+    }
+    return *slowest;
+  }
+  // Keeps one more write of this client in flight.
+  void WriteInALoop(Client& writer) {
+    writer.Submit(
+        Set("loop" + std::to_string(sent++), "v"), [&](const check::Operation&) { ++looped, WriteInALoop(writer); },
+        "write-1");
+  }
+
+  uint64_t sent = 0;
+  uint64_t looped = 0;
+  Client other{cluster};
+};
+
+TEST_F(LongBeats, AStreamWaitsForThreeBeatsWhileItsCommitsAreQuick) {
+  Stream(3500ms);
+  const uint64_t flushes = world.counter("write.flushes");
+  EXPECT_LT(Stream(3s), 25ms);
+  EXPECT_LT(world.counter("write.flushes") - flushes, 3s / 10ms);
+}
+
+TEST_F(LongBeats, EndOnceCommitsUseUpTheBudget) {
+  Stream(3500ms);
+  ASSERT_GT(world.counter("write.long_beats"), 0U);
+  for (const std::string& name : cluster.Nodes()) world.SlowHost(cluster.host(name), {.delay = 2ms});
+  Stream(500ms);
+  const uint64_t long_beats = world.counter("write.long_beats");
+  Stream(3500ms);
+  EXPECT_EQ(world.counter("write.long_beats"), long_beats);
+}
+
+TEST_F(LongBeats, DoNotSlowALoneClientBesideTheStream) {
+  Stream(3500ms);
+  ASSERT_GT(world.counter("write.long_beats"), 0U);
+  WriteInALoop(other);
+  Stream(2s);
+  EXPECT_GT(looped, 2s / 5ms);
+}
+
+TEST_F(LongBeats, AreSeldomTriedOnAPipelineThatWaitsForItsReplies) {
+  for (int i = 0; i < 300; ++i) WriteInALoop(other);
+  world.RunFor(3500ms);
+  EXPECT_GT(world.counter("write.long_beats"), 0U);
+  EXPECT_LE(world.counter("write.long_beats"), 8U);
+}
+
 TEST_F(Pacing, ALoneClientNeverWaits) { EXPECT_EQ(ShareHeldBack(1), 0); }
 
 TEST_F(Pacing, ClientsThatWaitForTheirRepliesAreSeldomHeldBack) { EXPECT_LT(ShareHeldBack(16), 0.05); }

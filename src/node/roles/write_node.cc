@@ -321,6 +321,7 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
     stage_.Advance();
     logs_.AtPace(group_commit_.stream() ? SyncPace::kStream : SyncPace::kNow, [&] {
       logs_.ForEachWarm(open_.shards(), std::identity(), [this](ShardId shard) { Of(shard).batches().Flush(); });
+      if (group_commit_.stream()) logs_.store().wal().AfterSync(group_commit_.WhenLogged());
     });
     open_.CloseAll();
     budget_.pressed() ? MeasureDebt() : MeasureBacklog();

@@ -215,6 +215,7 @@ Error Batches::WhyStalled() const {
 void Batches::WhenCommitted(Instant deadline, Callback<Result<>> done) {
   const uint64_t batch = flushed_ + (Unflushed() != nullptr ? 1 : 0);
   if (batch <= settled_) return done({});
+  if (batch > flushed_) context_.group_commit.Hurry();
   awaited_ = true;
   waiting_.Add(batch, deadline, std::move(done));
 }

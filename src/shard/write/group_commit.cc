@@ -7,11 +7,13 @@ namespace tercet {
 namespace {
 
 // If a stream's commits take longer than a beat, more flushes would only add to their queue.
-constexpr Duration kLongestStreamWait = 3 * kFlushBeat;
+constexpr Duration kLongestStreamWait = BeatPacer::kLongest;
 // Clients that each wait for a reply fill the loop before they make a flush this large, so resting can't slow them.
 constexpr uint64_t kHeavyWrites = 256;
 // A record costs all its nodes as much as a write does. Many batches with fewer writes than this wait another beat.
 constexpr uint64_t kWritesInThinBatch = 3;
+// A loop that rests between its turns runs a timer up to a millisecond late.
+constexpr Duration kMostLateness = 1250us;
 
 }  // namespace
 
@@ -21,29 +23,51 @@ void GroupCommit::Begin() {
   const Instant now = runtime_.Now();
   stream_ &= now - began_ < 4 * kLongestStreamWait;
   began_ = now;
-  overlapped_ = in_flight_ > 0;
-  if (stream_ || sparing_) return AtNextBeat(runtime_, kFlushBeat, wait_.Bind([this] { OnBeat(); }));
+  overlapped_ = in_flight() > 0;
+  beat_ = stream_ ? pacer_.beat() : kFlushBeat;
+  if (stream_ || sparing_) return AwaitBeat(beat_);
   runtime_.Post(wait_.Bind([this] { OnDue(); }));
+}
+
+void GroupCommit::AwaitBeat(Duration beat) {
+  AtNextBeat(runtime_, beat, wait_.Bind([this, beat] { OnBeat(beat); }));
+}
+
+void GroupCommit::Hurry() {
+  hurried_ = true;
+  if (std::exchange(beat_, kFlushBeat) == kFlushBeat || awaits_ != Awaits::kDueTime) return;
+  wait_.Reset();
+  AwaitBeat(kFlushBeat);
 }
 
 Duration GroupCommit::patience() const { return began_ + (stream_ ? kLongestStreamWait : kFlushBeat) - runtime_.Now(); }
 
-void GroupCommit::OnBeat() {
+void GroupCommit::OnBeat(Duration beat) {
   const bool thin = open_batches_ >= kHeavyWrites && waiting_writes_ < kWritesInThinBatch * open_batches_;
-  if (thin && patience() >= kFlushBeat) return AtNextBeat(runtime_, kFlushBeat, wait_.Bind([this] { OnBeat(); }));
+  if (thin && patience() >= kFlushBeat) return AwaitBeat(kFlushBeat);
   runtime_.Count("write.waited_for_beat", waiting_writes_);
-  OnDue();
+  const bool keeps_up = !sparing_ && unlogged_flushes_ == 0 && SinceBeat(runtime_, beat) < kMostLateness;
+  keeps_up ? Flush() : OnDue();
 }
 
 void GroupCommit::OnDue() {
-  if (in_flight_ <= put_off_) return Flush();
+  if (in_flight() <= put_off_) return Flush();
   awaits_ = Awaits::kCommit;
   runtime_.After(std::max(patience(), Duration()), wait_.Bind([this] { Flush(); }));
 }
 
+Task GroupCommit::WhenLogged() {
+  ++unlogged_flushes_;
+  return life_.Bind([this] { --unlogged_flushes_; });
+}
+
 void GroupCommit::OnSettled() {
-  TERCET_CHECK(in_flight_ > 0);
-  --in_flight_;
+  TERCET_CHECK(in_flight() > 0);
+  ++settled_;
+  if (timed_ && settled_ >= timed_->appended) {
+    pacer_.OnCommitted(runtime_.Now() - timed_->flushed);
+    timed_.reset();
+  }
   FlushIfCommitted();
 }
 
@@ -53,20 +77,27 @@ void GroupCommit::SetPutOff(size_t batches) {
 }
 
 void GroupCommit::FlushIfCommitted() {
-  if (awaits_ != Awaits::kCommit || in_flight_ > put_off_) return;
-  awaits_ = Awaits::kDueTime;
+  if (awaits_ != Awaits::kCommit || in_flight() > put_off_) return;
+  awaits_ = Awaits::kTurnEnd;
   runtime_.Post(wait_.Bind([this] { Flush(); }));
 }
 
 void GroupCommit::Flush() {
+  const Instant now = runtime_.Now();
   flush_();
   awaits_ = Awaits::kWrite;
   wait_.Reset();
   runtime_.Count("write.flushes");
+  const bool waited_long = beat_ > kFlushBeat;
+  if (waited_long) runtime_.Count("write.long_beats");
+  if (!timed_ && in_flight() > 0) timed_ = {appended_, now};
   gauge_.OnFlush(runtime_.Now(), waiting_writes_, overlapped_);
-  heavy_ = waiting_writes_ >= kHeavyWrites;
+  pacer_.OnFlush({now, runtime_.WallClock(), waiting_writes_, stream_, waited_long});
+  lone_writers_.OnFlush();
+  heavy_ = waiting_writes_ >= kHeavyWrites * (beat_ / kFlushBeat);
   if (heavy_) runtime_.ExpectStream(2 * kLongestStreamWait);
-  stream_ = heavy_ || gauge_.streaming();
+  stream_ = heavy_ || gauge_.streaming() || (pacer_.beat() > kFlushBeat && !hurried_);
+  hurried_ = false;
   waiting_writes_ = open_batches_ = 0;
 }
 

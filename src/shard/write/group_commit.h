@@ -1,6 +1,10 @@
 #pragma once
 
+#include <optional>
+
 #include "runtime/runtime.h"
+#include "shard/write/beat_pacer.h"
+#include "shard/write/lone_writers.h"
 #include "shard/write/stream_gauge.h"
 
 namespace tercet {
@@ -9,7 +13,11 @@ namespace tercet {
 //
 // Each flush costs three syncs and several frames, as much as hundreds of small writes. So writes go once they are due
 // and the last flush has committed, or else when they have waited too long. Those of clients that wait for their
-// replies are due at once. A stream is due at the next beat, which all nodes share.
+// replies are due at once. A stream is due at the next beat, which all nodes share, or at the next long
+// beat if the BeatPacer allows one and no client that waits has a write among them.
+//
+// Waiting for the last commit spares a full loop or disk, but a long link gains nothing by it. So a stream goes at its
+// beat regardless, if this node's log has synced the last flush and its loop is on time.
 class GroupCommit {
  public:
   GroupCommit(Runtime& runtime, Task flush) : runtime_(runtime), flush_(std::move(flush)) {}
@@ -18,7 +26,15 @@ class GroupCommit {
     open_batches_ += opens_batch ? 1 : 0;
     if (waiting_writes_++ == 0) Begin();
   }
-  void OnAppended() { ++in_flight_; }
+  // Follows OnWrite, if a client has sent it.
+  void OnClientsWrite(Ticket ticket) {
+    if (lone_writers_.OnWrite(ticket)) Hurry();
+  }
+  // Somebody waits for the open batches, so they are due at the short beat.
+  void Hurry();
+  void OnAppended() { ++appended_; }
+  // Returns what to run once this node's log has synced the flush that is being made.
+  Task WhenLogged();
   // A batch has committed, or its epoch has ended.
   void OnSettled();
   // This many batches are synced and wait only for a scan, so later writes need not wait for them.
@@ -31,14 +47,23 @@ class GroupCommit {
   bool stream() const { return stream_; }
   // Whether that is a thin one, whose clients don't wait for their replies.
   bool thin_stream() const { return stream_ && !heavy_; }
+  // A stream is flushed at multiples of this on the wall clock.
+  Duration beat() const { return pacer_.beat(); }
   // When the first write since the last flush came.
   Instant began() const { return began_; }
 
  private:
-  enum class Awaits : uint8_t { kWrite, kDueTime, kCommit };
+  enum class Awaits : uint8_t { kWrite, kDueTime, kCommit, kTurnEnd };
 
+  struct Timed {
+    uint64_t appended = 0;
+    Instant flushed;
+  };
+
+  uint64_t in_flight() const { return appended_ - settled_; }
   void Begin();
-  void OnBeat();
+  void AwaitBeat(Duration beat);
+  void OnBeat(Duration beat);
   void OnDue();
   void FlushIfCommitted();
   // How much longer the writes may wait.
@@ -49,15 +74,23 @@ class GroupCommit {
   Awaits awaits_ = Awaits::kWrite;
   uint64_t waiting_writes_ = 0;
   uint64_t open_batches_ = 0;
-  uint64_t in_flight_ = 0;
+  uint64_t appended_ = 0;
+  uint64_t settled_ = 0;
+  std::optional<Timed> timed_;  // One flush at a time.
+  Duration beat_ = kFlushBeat;  // For the writes that wait.
+  bool hurried_ = false;
+  uint32_t unlogged_flushes_ = 0;
   uint64_t put_off_ = 0;
   bool overlapped_ = false;
   bool stream_ = false;
   bool heavy_ = false;
   bool sparing_ = false;
   StreamGauge gauge_;
+  BeatPacer pacer_;
+  LoneWriters lone_writers_;
   Instant began_;
   Lifetime wait_;
+  Lifetime life_;
 };
 
 }  // namespace tercet

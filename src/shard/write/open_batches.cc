@@ -52,7 +52,10 @@ void OpenBatches::Enter(ShardId shard, Ticket ticket, std::string_view entries, 
     bytes.Room(OpenBatch::kMostStampBytes + entries.size());
     bytes.Advance(OpenBatch::kMostStampBytes);
   }
-  if (ticket != kNoTicket) batch.tickets.push_back(ticket);
+  if (ticket != kNoTicket) {
+    batch.tickets.push_back(ticket);
+    group_commit_.OnClientsWrite(ticket);
+  }
   const auto start = static_cast<uint32_t>(bytes.size() - OpenBatch::kMostStampBytes);
   for (const Place& place : places) batch.index.Add({place.hash, start + place.offset});
   if (Watches& watches = outcomes_.listener().watches(); !watches.empty()) [[unlikely]] {
