@@ -78,8 +78,8 @@ install_on() {
   local programs=(tercet)
   [[ ${role_of[$1]} != control ]] || programs+=(etcd)
   remote "$1" mkdir -p -m 700 "$home" </dev/null
-  tar -ch -C "$(realpath "$(dirname "$0")")" host.sh usage.py status_log.py -C "$(realpath "${words[0]}")" "${programs[@]}" \
-    -C "$(realpath "${words[1]}")" secret password | remote "$1" tar -x --no-same-owner -C "$home"
+  tar -ch -C "$(realpath "$(dirname "$0")")" host.sh usage.py status_log.py baseline.py \
+    -C "$(realpath "${words[0]}")" "${programs[@]}" -C "$(realpath "${words[1]}")" secret password | remote "$1" tar -x --no-same-owner -C "$home"
 }
 
 start_on() {
@@ -87,7 +87,10 @@ start_on() {
     control) on_host "$1" control --shards "${words[0]}" --insecure "${words[@]:1}" ;;
     gateway | load)
       on_host "$1" gateway "$(commas "${seeds[@]:0:8}")"
-      if [[ $1 == "${loads[0]-}" ]]; then on_host "$1" watch-status; fi
+      if [[ $1 == "${loads[0]-}" ]]; then
+        on_host "$1" watch-status
+        on_host "$1" watch-baseline "$(commas "${seeds[@]}")"
+      fi
       ;;
     *) on_host "$1" "${role_of[$1]}" "${nodes_of[$1]}" "${words[@]:1}" ;;
   esac
@@ -123,7 +126,7 @@ load_on() {
 
 fetch_from() {
   mkdir -p "${words[0]}/$1"
-  remote "$1" tar -c --warning=no-file-changed -C "$home/logs" . </dev/null | tar -x -C "${words[0]}/$1" ||
+  remote "$1" tar -cz --warning=no-file-changed -C "$home/logs" . </dev/null | tar -xz -C "${words[0]}/$1" ||
     ((PIPESTATUS[0] == 1 && PIPESTATUS[1] == 0)) # tar's 1 says only that a log grew meanwhile.
 }
 

@@ -1,4 +1,4 @@
-"""Appends the cluster's status, with the time and without its list of nodes, as one line of JSON every few seconds.
+"""Appends the cluster's status, with the time and a few fields of each node, as one line of JSON every few seconds.
 
 Usage: status_log.py OUTPUT_FILE STATUS_COMMAND...
 """
@@ -9,6 +9,8 @@ import time
 
 # Building a status costs the controller time in proportion to the nodes.
 INTERVAL_SECONDS = 5
+NODE_FIELDS = ("shards", "writes_per_second", "commit_p99_us", "loop_delay_us", "link_delay_us", "disk_delay_us",
+               "ailment", "capacity")
 
 
 def main() -> None:
@@ -18,7 +20,8 @@ def main() -> None:
             asked = subprocess.run(sys.argv[2:], capture_output=True)
             if asked.returncode == 0:
                 status = json.loads(asked.stdout)
-                del status["nodes"]
+                status["nodes"] = {node["name"]: {field: node.get(field) for field in NODE_FIELDS}
+                                   for node in status["nodes"]}
                 print(json.dumps({"time": int(time.time()), **status}), file=lines)
 
 

@@ -250,6 +250,8 @@ Command BenchCommand() {
            "Fixes values and traffic. Default: random."},
           {"--no-preload", Switch(flags->no_preload), "Don't write every key first."},
           {"--no-read-back", Switch(flags->no_read_back), "Don't read every key from every copy at the end."},
+          {"--sample-share", Number(options.sample_share, 0.0001, 1),
+           "Share of the meters that are read back, and that are first searched for data that no bench wrote."},
           {"--state", Text(options.state_path, "FILE"),
            "Save what each key holds. If FILE exists, go on from it, with its meters and mix and no preload."},
           {"--expect-backups", Count(options.expected_backups, 0, 64),

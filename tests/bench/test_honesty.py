@@ -175,6 +175,17 @@ def test_no_server_is_an_error_that_names_the_address(port):
     assert done.returncode == 1 and f"127.0.0.1:{port}" in done.stderr
 
 
+def test_a_sample_reads_back_some_meters_and_finds_a_wide_loss(port, tmp_path):
+    flags = [f"--state={tmp_path / 'state'}", "--sample-share=0.2"]
+    with ToyStore(port) as store:
+        result = bench(port, "--ops=set", "--meters=1000", *flags)
+        assert result["ok"] and result["preload"]["write"]["done"] == 1000
+        assert 100 < result["read_back"]["scan"]["done"] < 300
+        for meter in range(500, 1000):
+            del store.data[b"{m%08d}:reg:04" % meter]
+        assert bench(port, *flags, "--verify-only")["wrong"] > 0
+
+
 def test_a_missed_start_keeps_the_saved_state(port, tmp_path):
     state = f"--state={tmp_path / 'state'}"
     with ToyStore(port):

@@ -70,6 +70,8 @@ def test_starts_loads_sums_up_and_restarts(fleet, tmp_path):
     assert 394 <= summary["read_back"]["scan"] <= 400  # A part leaves out up to three meters.
     assert summary["windows"]["all"]["usage"]["write"]["processes"] == 3
     assert summary["windows"]["all"]["usage"]["gateway"]["processes"] == 2
+    baseline = summary["windows"]["all"]["baseline"]
+    assert 0 < baseline["round_trip_ms"]["p50"] < baseline["lone_write_ms"]["p50"]
 
 
 def test_orders_a_cluster_once_and_never_again(fleet, tmp_path):

@@ -32,6 +32,11 @@ bool IsHopeless(std::string_view error) {
          error.starts_with("ERR syntax");
 }
 
+// No sample is empty, so that a read-back never passes without reading.
+bool IsSampled(const Options& options, Meter meter) {
+  return meter == 0 || Random(options.traffic_seed + meter).Chance(options.sample_share);
+}
+
 Error WouldDestroy(std::string_view key) {
   return {Code::kInvalid, fmt::format("{} holds data that no bench wrote, and this run would destroy it; "
                                       "use a cluster without real meters",
@@ -118,6 +123,7 @@ bool Worker::FeedSweep(Instant now) {
   const size_t window = std::clamp<size_t>(kSweepBytes / dataset.MeanMeterBytes(), 1, kMaxSweepRequests);
   while (swept_ < traffic_.meters() && outstanding() < window) {
     const Meter meter = traffic_.MeterAt(swept_++);
+    if (phase_ != Phase::kPreload && !IsSampled(options_, meter)) continue;
     if (phase_ == Phase::kReadBack) {
       StartReadBack(meter, now);
       continue;

@@ -86,6 +86,7 @@ struct Options {
   bool preload = true;
   bool load = true;
   bool read_back = true;
+  double sample_share = 1;        // Of the meters, in the survey and the read-back.
   uint32_t expected_backups = 0;  // The read-back waits until each slot lists this many.
   std::string state_path;
 
