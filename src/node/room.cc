@@ -51,8 +51,9 @@ bool NoRoomForLog(const ClusterMap& map, MachineId self) {
 RoomWatch::RoomWatch(NodeContext& node, RoleService& role)
     : node_(node), role_(role), ticker_(node.runtime, kTick, [this] { Tick(); }) {
   if (const Holder* holder = role.holder()) {
-    node.peers.Serve<AskRoom>(life_.Bind([this, holder](const Process&, AskRoom, Responder<AskRoom> respond) {
+    node.peers.Serve<AskRoom>(life_.Bind([this, holder](const Process&, AskRoom ask, Responder<AskRoom> respond) {
       asked_at_ = node_.runtime.Now();
+      if (ask.refusing) refusal_heard_at_ = asked_at_;
       // For a moment a backup has each write in its log, its top and its files.
       const uint64_t copies = role_.tops() != nullptr ? 3 : 1;
       const uint64_t spare = node_.disk.full ? 0 : holder->room().spare_bytes();
@@ -138,8 +139,10 @@ void RoomWatch::OnMeasured(const DiskSpace& space, const DiskSpace& log_space) {
 }
 
 bool RoomWatch::StaysPastItsLine() {
+  // Once a client has been told that disks are full, status must name them, though merges keep freeing a little.
+  const bool as_full = node_.disk.full || refusal_heard_at_ > measured_at_ - 2 * kMeasureEvery;
   // A log gives its last segment up when the disk is full, and begins another as soon as it is not.
-  const uint64_t slack = node_.disk.full ? std::min(node_.settings.log_segment_bytes, log_space_.total_bytes / 64) : 0;
+  const uint64_t slack = as_full ? std::min(node_.settings.log_segment_bytes, log_space_.total_bytes / 64) : 0;
   if (node_.runtime.has_log_disk() && LogFullWithout(slack)) return true;
   if (!FullWithout(slack)) {
     had_room_at_ = measured_at_;
@@ -148,7 +151,7 @@ bool RoomWatch::StaysPastItsLine() {
   // Write nodes that ask this often wait at the line. Garbage, a merge or a log may be about to give room back.
   const bool may_pass = asked_at_ > measured_at_ - kAskedLately &&
                         space_.free_bytes > RoomKeptFrom(Claimant::kTopFile, space_, node_.settings.log_segment_bytes);
-  return !may_pass || node_.disk.full || measured_at_ - kGarbageGoesWithin > had_room_at_;
+  return !may_pass || as_full || measured_at_ - kGarbageGoesWithin > had_room_at_;
 }
 
 // What a backup has in its tops will arrive once more, as hand-offs, before the tops and their log can go.

@@ -38,6 +38,7 @@ class RoomWatch {
   DiskSpace log_space_;  // The same, unless the log has a disk of its own.
   Instant measured_at_;
   Instant asked_at_ = Instant::min();  // For its room.
+  Instant refusal_heard_at_ = Instant::min();
   Instant had_room_at_ = Instant::min();
   bool measuring_ = false;
   uint64_t log_bytes_ = 0;   // As of `measured_at_`.

@@ -283,6 +283,24 @@ TEST_F(KeptRoomOfSomeShards, PipelinedOverwritesAreTakenByDisksOfThreeTimesTheDa
   }
 }
 
+TEST_F(KeptRoomOfSomeShards, ADiskCountsAsFullOnceAWriteIsRefusedThoughRoomKeepsComingBack) {
+  uint64_t capacity = 64 * kMiB;
+  size_t keys = 0;
+  std::optional<Instant> refused_at;
+  Lifetime writing;
+  while (!Full("merge-1")) {
+    ASSERT_LT(world.Now() - refused_at.value_or(world.Now()), 2s);
+    Limit("merge-1", capacity += 32 * kKiB);
+    for (int i = 0; i < 24; ++i) {
+      client.Submit(Set(std::to_string(++keys), Noise(kValueBytes)), writing.Bind([&](const check::Operation& done) {
+        if (!done.error.empty() && !refused_at) refused_at = world.Now();
+      }));
+    }
+    world.RunFor(50ms);
+  }
+  EXPECT_TRUE(refused_at) << "The room that came back must keep the disk at its line until a write has timed out.";
+}
+
 class KeptRoomOfManyShards : public KeptRoom {
  protected:
   KeptRoomOfManyShards() : KeptRoom(OneOfEach(1024, Settings().hand_off_after)) {}

@@ -39,6 +39,7 @@ struct ShortenLog {
 // Write node to holder. The reply is how many more bytes of writes it can take before its disk counts as full.
 struct AskRoom {
   static constexpr std::string_view kName = "write.ask_room";
+  bool refusing = false;  // It has just told a client that the holders' disks are full.
   struct Reply {
     uint64_t spare_bytes = 0;
   };

@@ -38,10 +38,12 @@ std::optional<Error> Budget::Refusal(std::optional<Instant> deadline, bool only_
   const Instant now = node_.runtime.Now();
   met_ = limit;
   met_at_ = now;
-  if (RefusesAtOnce(limit)) return RefusalFor(limit);
   if (limit == WriteLimit::kDebt) throttled_until_ = now + kLimitLasts;
-  if (!wait_limit_.PassedBy(now - *deadline + node_.settings.request_timeout, now)) return std::nullopt;
-  return RefusalFor(only_deletes || room_.open() ? limit : WriteLimit::kNoRoomForFiles);
+  if (!RefusesAtOnce(limit) && !wait_limit_.PassedBy(now - *deadline + node_.settings.request_timeout, now))
+    return std::nullopt;
+  if (only_deletes || room_.open()) return RefusalFor(limit);
+  room_.NoteRefusal();
+  return RefusalFor(RefusesAtOnce(limit) ? limit : WriteLimit::kNoRoomForFiles);
 }
 
 WriteLimit Budget::recent_limit() const {

@@ -61,6 +61,7 @@ void DebtRoom::Ask(uint64_t debt_bytes) {
   asked_at_ = node_.runtime.Now();
   debt_then_ = debt_bytes;
   taken_then_ = taken_bytes_;
+  const AskRoom question{std::exchange(refused_, false)};
   FollowMap();
   // Shards move to the others only as their own holders fill.
   const bool asks_all = debt_bytes >= Share(0) / 4;
@@ -68,7 +69,7 @@ void DebtRoom::Ask(uint64_t debt_bytes) {
     if (info.role == Role::kWrite || !info.up || !(asks_all || own_holders_.contains(id))) continue;
     if (node_.peers.Suspected(id)) continue;
     ++unanswered_;
-    node_.peers.Call(id, AskRoom{}, kAnswerWithin, life_.Bind([this, id = id](const Result<AskRoom::Reply>& reply) {
+    node_.peers.Call(id, question, kAnswerWithin, life_.Bind([this, id = id](const Result<AskRoom::Reply>& reply) {
       if (reply) spare_bytes_[id] = reply->spare_bytes;
       if (--unanswered_ == 0) Conclude();
     }));

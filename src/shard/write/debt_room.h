@@ -16,6 +16,8 @@ class DebtRoom {
   // Call it several times a second.
   void Update(uint64_t debt_bytes);
   void Take(uint64_t bytes) { taken_bytes_ += bytes; }
+  // A write was refused for want of this room. The holders hear of it with the next question.
+  void NoteRefusal() { refused_ = true; }
 
   bool open() const { return taken_bytes_ < may_take_bytes_; }
   // Whether writes have waited for room in vain, so that the next need not.
@@ -40,6 +42,7 @@ class DebtRoom {
   uint64_t share_ = UINT64_MAX;
   uint64_t hurry_from_ = UINT64_MAX;
   Instant open_at_;
+  bool refused_ = false;
   // Of the last round of questions. What is handed over after its start may be in neither the debt nor the answers.
   Instant asked_at_;
   uint64_t debt_then_ = 0;
