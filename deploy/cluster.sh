@@ -16,6 +16,7 @@
 #   --home DIR     on the hosts: for programs, secrets and logs
 #   --data DIR     on the hosts: for data
 #   --port PORT    see host.sh (default: 6380)
+#   --memory PERCENT  see host.sh (default: 50)
 #   --through WAY  where a load goes: to its host's gateway (default), or to the nodes, which need direct_clients=true
 #   --ssh COMMAND  default: ssh -o BatchMode=yes
 set -euo pipefail
@@ -25,9 +26,9 @@ fail() {
   exit 1
 }
 
-declare -A option=([port]=6380 [through]=gateway [ssh]='ssh -o BatchMode=yes')
+declare -A option=([port]=6380 [memory]=50 [through]=gateway [ssh]='ssh -o BatchMode=yes')
 while [[ ${1-} == --* ]]; do
-  [[ $1 =~ ^--(hosts|home|data|port|through|ssh)$ && $# -ge 2 ]] || fail "$1 is no option with a value; see the top of $0"
+  [[ $1 =~ ^--(hosts|home|data|port|memory|through|ssh)$ && $# -ge 2 ]] || fail "$1 is no option with a value; see the top of $0"
   option[${1#--}]=$2
   shift 2
 done
@@ -60,7 +61,7 @@ commas() (IFS=, && echo "$*")
 remote() { "${ssh[@]}" "$1" "$(printf '%q ' "${@:2}")"; }
 on_host() {
   remote "$1" "$home/host.sh" --address "$1" --control "$(commas "${controls[@]}")" --port "${option[port]}" \
-    --bin "$home" --secrets "$home" --logs "$home/logs" --data "${option[data]}" "${@:2}" </dev/null
+    --memory "${option[memory]}" --bin "$home" --secrets "$home" --logs "$home/logs" --data "${option[data]}" "${@:2}" </dev/null
 }
 
 # at_once FUNCTION HOST... calls FUNCTION HOST NUMBER for each.

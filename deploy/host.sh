@@ -21,6 +21,8 @@
 #   --logs DIR
 #   --port PORT         a gateway takes it, nodes take ports from here up, and the control plane the three below
 #                       (default: 6380)
+#   --memory PERCENT    the share of this host's memory, or of its control group's, that its nodes divide among them.
+#                       The rest is for the page cache (default: 50)
 #
 # etcd runs without TLS or a password: only the control hosts may be able to reach its ports, PORT-2 and PORT-3.
 set -euo pipefail
@@ -30,9 +32,9 @@ fail() {
   exit 1
 }
 
-declare -A option=([port]=6380)
+declare -A option=([port]=6380 [memory]=50)
 while [[ ${1-} == --* ]]; do
-  [[ $1 =~ ^--(address|control|bin|secrets|data|logs|port)$ && $# -ge 2 ]] || fail "$1 is no option with a value; see the top of $0"
+  [[ $1 =~ ^--(address|control|bin|secrets|data|logs|port|memory)$ && $# -ge 2 ]] || fail "$1 is no option with a value; see the top of $0"
   option[${1#--}]=$2
   shift 2
 done
@@ -41,6 +43,7 @@ for name in address control bin secrets data logs; do
 done
 address=${option[address]} port=${option[port]}
 [[ $port =~ ^[1-9][0-9]*$ ]] || fail "--port takes a number"
+[[ ${option[memory]} =~ ^([1-9][0-9]?|100)$ ]] || fail "--memory takes a percentage from 1 to 100"
 bin=$(realpath -m "${option[bin]}") secrets=$(realpath -m "${option[secrets]}")
 data=$(realpath -m "${option[data]}") logs=$(realpath -m "${option[logs]}")
 scripts=$(realpath "$(dirname "$0")")
@@ -88,6 +91,20 @@ stop_all() {
   done
 }
 
+host_mib() {
+  local bytes group file limit
+  bytes=$(($(getconf _PHYS_PAGES) * $(getconf PAGESIZE)))
+  group=$(sed -n 's/^0:://p; s/^[0-9]*:memory://p' /proc/self/cgroup | head -n 1)
+  while true; do
+    for file in "/sys/fs/cgroup$group/memory.max" "/sys/fs/cgroup/memory$group/memory.limit_in_bytes"; do
+      if [[ -r $file ]] && limit=$(<"$file") && [[ $limit != max ]] && ((limit < bytes)); then bytes=$limit; fi
+    done
+    [[ $group == */* ]] || break
+    group=${group%/*}
+  done
+  echo $((bytes >> 20))
+}
+
 case ${1-} in
   control)
     ip=$(python3 -c 'import socket, sys; print(socket.gethostbyname(sys.argv[1]))' "$address" 2>/dev/null) ||
@@ -102,9 +119,10 @@ case ${1-} in
     ;;
   write | merge | backup)
     [[ ${2-} =~ ^[1-9][0-9]*$ ]] || fail "say how many $1 nodes to start"
+    memory=$(($(host_mib) * option[memory] / 100 / $2))MiB
     for ((i = 0; i < $2; i++)); do
       start "$1-$i" "$bin/tercet" node --role "$1" --name "$1-$address-$i" --machine "$address" --data data \
-        --listen "$address:$((port + i))" --password-file "$secrets/password" "${cluster[@]}" "${@:3}"
+        --listen "$address:$((port + i))" --memory "$memory" --password-file "$secrets/password" "${cluster[@]}" "${@:3}"
     done
     check_started
     ;;

@@ -40,8 +40,9 @@ constexpr auto kSettings = std::to_array<Setting>({
      "Whether shards go on without a member that may have the last copy of a write.", Shared{kLower, kControllers}},
 
     {"memtable_bytes", &S::memtable_bytes, kBytes, kLeastBytes, kMostBytes,
-     "Memory for recent writes. Unless set, up to 4GiB on a large machine."},
-    {"cache_bytes", &S::cache_bytes, kBytes, kLeastBytes, kMostBytes, "Cache of blocks and rows on one node."},
+     "Memory for recent writes. Unless set, it follows --memory."},
+    {"cache_bytes", &S::cache_bytes, kBytes, kLeastBytes, kMostBytes,
+     "Cache of blocks and rows. Unless set, it follows --memory."},
     {"top_bytes", &S::top_bytes, kBytes, kLeastBytes, kMostBytes,
      "Size of a node's top levels at which it hands runs over."},
     {"debt_limit_bytes", &S::debt_limit_bytes, kBytes, kLeastBytes, kMostBytes,

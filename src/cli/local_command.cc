@@ -8,6 +8,7 @@
 #include "cli/flags/values.h"
 #include "cli/local/layout.h"
 #include "cli/local/local_cluster.h"
+#include "cli/memory_fit.h"
 
 namespace tercet::cli {
 namespace {
@@ -61,6 +62,9 @@ Command LocalCommand() {
               {"--gateway", OptionalCount(shape.gateway, 0, kMostGateways, 1),
                "Gateways. With 0, clients need --set direct_clients=true."},
               {"--shards", shards, "A power of two."},
+              {"--memory", NodeMemory(shape.memory),
+               "The most memory that each node may use, from which it sizes its memtables and caches. 4GiB suits heavy "
+               "writes. It is remembered, and holds from each node's next start. Default: the settings below hold."},
               {"--zones", OptionalCount(shape.zones, 0, kMostNodes, 0),
                "Deal each role's processes over this many zones. With 0 each is its own. Running nodes restart into "
                "theirs."},

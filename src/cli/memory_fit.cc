@@ -1,58 +1,139 @@
 #include "cli/memory_fit.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
-#include <utility>
-#include <vector>
 
 #include "base/quantity.h"
+#include "cli/flags/values.h"
+#include "posix/control_group.h"
 
 namespace tercet::cli {
 namespace {
 
-// The fixed term of the formula in docs/memory.md.
-constexpr uint64_t kWorkBytes = 96 * kMiB;
 constexpr uint64_t kLeastBudget = 8 * kMiB;
+// What requests, replies and backlogs take at their usual limits, and at the lowest that pass the largest value.
+constexpr uint64_t kWholeLimitsBytes = 3 * kGiB;
+constexpr uint64_t kLeastPerMille = 33;
+constexpr uint64_t kLeastLimitsBytes = kWholeLimitsBytes / 1000 * kLeastPerMille;
+// Memtables keep chunks for reuse: an eighth more, up to this.
+constexpr uint64_t kMostSpareChunkBytes = 64 * kMiB;
 
-std::string Size(uint64_t bytes) { return FormatSize(static_cast<double>(bytes)); }
+std::string SizeText(uint64_t bytes) { return FormatSize(static_cast<double>(bytes)); }
+
+uint64_t Less(uint64_t bytes, uint64_t taken) { return bytes - std::min(bytes, taken); }
+
+bool IsNamed(const Settings& settings, std::string_view name) { return std::ranges::count(settings.named, name) > 0; }
+
+// The program, the buffers of its workers and the heap's free pages.
+uint64_t WorkBytes(const Settings& settings) { return 96 * kMiB + Less(settings.merge_threads, 2) * 16 * kMiB; }
+
+// A write node's directory of tags may take half as much again.
+uint64_t CacheCost(uint64_t cache, Role role) { return role == Role::kWrite ? cache + cache / 2 : cache; }
+uint64_t CacheWithin(uint64_t bytes, Role role) { return role == Role::kWrite ? bytes / 3 * 2 : bytes; }
+
+uint64_t MemtableCost(uint64_t memtables, Role role) {
+  return role == Role::kMerge ? 0 : memtables + std::min(memtables / 8, kMostSpareChunkBytes);
+}
+uint64_t MemtablesWithin(uint64_t bytes) { return bytes - std::min(bytes / 9, kMostSpareChunkBytes); }
+
+// All but the requests, replies and backlogs.
+uint64_t FixedBytes(const Settings& settings, Role role) {
+  return WorkBytes(settings) + CacheCost(settings.cache_bytes, role) + MemtableCost(settings.memtable_bytes, role);
+}
+
+// A restart replays what was in memory, so memtables get no more than tops that are handed over in time can use. A
+// backup has the tops of several write nodes.
+uint64_t MostUsefulMemtables(const Settings& settings, Role role) {
+  return std::max(Settings().memtable_bytes,
+                  role == Role::kWrite ? settings.top_bytes / 2 * 3 : 4 * settings.top_bytes);
+}
+
+// Requests and backlogs come first, with half of a small figure and a quarter of each further byte. The cache gets its
+// default, or a sixth of the rest if that is more, and memtables what is left. What none needs is the page cache's.
+void Divide(Settings& settings, Role role, uint64_t figure, bool may_grow) {
+  const Settings defaults;
+  const auto set = [may_grow](uint64_t& budget, uint64_t bytes) {
+    bytes = std::max(bytes / kMiB * kMiB, kLeastBudget);
+    budget = may_grow ? bytes : std::min(bytes, budget);
+  };
+  const uint64_t room = Less(figure, WorkBytes(settings));
+  const uint64_t limits = std::clamp(std::min(room / 2, room / 4 + 256 * kMiB), kLeastLimitsBytes, kWholeLimitsBytes);
+  const uint64_t budgets = Less(room, limits);
+
+  if (!IsNamed(settings, "cache_bytes")) {
+    const uint64_t share = role == Role::kMerge ? std::max(budgets / 2, std::min(budgets, defaults.cache_bytes))
+                                                : std::max(budgets / 6, std::min(budgets / 3, defaults.cache_bytes));
+    const uint64_t taken = IsNamed(settings, "memtable_bytes") ? MemtableCost(settings.memtable_bytes, role) : 0;
+    set(settings.cache_bytes, std::min(share, CacheWithin(Less(budgets, taken), role)));
+  }
+  if (role != Role::kMerge && !IsNamed(settings, "memtable_bytes")) {
+    set(settings.memtable_bytes, std::min(MemtablesWithin(Less(budgets, CacheCost(settings.cache_bytes, role))),
+                                          MostUsefulMemtables(settings, role)));
+  }
+}
+
+std::string BudgetsText(const Settings& settings, Role role) {
+  const std::string cache = "cache_bytes is " + SizeText(settings.cache_bytes);
+  return role == Role::kMerge ? cache : cache + " and memtable_bytes is " + SizeText(settings.memtable_bytes);
+}
+
+Result<> CheckGiven(uint64_t given, const MemoryFacts& facts) {
+  const auto too_much = [given](std::string_view what, uint64_t bytes) {
+    return Fail(Code::kUsage, fmt::format("--memory is {}, but {} {}, so the node would be killed under load; lower it",
+                                          SizeText(given), what, SizeText(bytes)));
+  };
+  if (given > facts.machine_bytes) return too_much("this machine has only", facts.machine_bytes);
+  if (given > facts.group_limit.value_or(given)) return too_much("its control group allows only", *facts.group_limit);
+  return {};
+}
 
 }  // namespace
 
-uint64_t PerMilleOfLimits(const Settings& settings, Role role, uint64_t limit) {
-  constexpr uint64_t kForWholeLimits = 3 * kGiB;
-  constexpr uint64_t kForLargestValue = 33;
-  const uint64_t taken = kWorkBytes + settings.cache_bytes + (role == Role::kMerge ? 0 : settings.memtable_bytes);
-  return std::clamp<uint64_t>((limit - std::min(limit, taken)) / (kForWholeLimits / 1000), kForLargestValue, 1000);
+Result<MemoryFit> FitToMemory(Settings& settings, Role role, const MemoryFacts& facts) {
+  if (auto sound = facts.given ? CheckGiven(*facts.given, facts) : Result<>(); !sound) return Fail(sound.error());
+  // The first version of control groups shows the lack of a limit as a huge one.
+  const bool is_limited = facts.group_limit.value_or(UINT64_MAX) < facts.machine_bytes;
+  if (!facts.given && !is_limited) return MemoryFit();
+
+  const uint64_t figure = facts.given ? *facts.given : *facts.group_limit;
+  const bool is_own = facts.given || facts.alone_in_group;
+  Divide(settings, role, figure, is_own);
+  const uint64_t fixed = FixedBytes(settings, role);
+  MemoryFit fit{std::clamp<uint64_t>(Less(figure, fixed) / (kWholeLimitsBytes / 1000), kLeastPerMille, 1000)};
+  const std::string budgets = BudgetsText(settings, role);
+
+  if (const uint64_t needed = fixed + kLeastLimitsBytes; needed > figure) {
+    const std::string need = fmt::format("{}, with which it needs {}", budgets, SizeText(needed));
+    if (facts.given) {
+      return Fail(Code::kUsage, fmt::format("--memory is {}, but {}; raise --memory, or leave cache_bytes, "
+                                            "memtable_bytes and merge_threads unset",
+                                            SizeText(figure), need));
+    }
+    fit.note = fmt::format("its memory is limited to {}, but {}: it may be killed under load", SizeText(figure), need);
+    fit.is_warning = true;
+  } else {
+    fit.note = fmt::format("its memory is limited to {}, so {}", SizeText(figure), budgets);
+    if (!is_own) fit.note += ". Other processes share that limit: say with --memory how much is this node's";
+    fit.is_warning = !is_own;
+  }
+  return fit;
 }
 
-std::string FitToMemory(Settings& settings, Role role, uint64_t limit) {
-  std::vector<std::pair<std::string_view, uint64_t*>> budgets = {{"cache_bytes", &settings.cache_bytes}};
-  if (role != Role::kMerge) budgets.emplace_back("memtable_bytes", &settings.memtable_bytes);
-  const auto is_set = [&](const auto& budget) { return std::ranges::count(settings.named, budget.first) > 0; };
-  const auto total = [&budgets] {
-    uint64_t sum = 0;
-    for (const auto& budget : budgets) sum += *budget.second;
-    return sum;
+Value NodeMemory(std::optional<uint64_t>& into) {
+  const auto take = [&into](std::string_view text) {
+    uint64_t bytes = 0;
+    return Size(bytes, kLeastNodeMemory, 1024 * 1024 * kGiB).take(text).map([&] { into = bytes; });
   };
+  return {.kind = "SIZE", .take = take};
+}
 
-  // The other half is for requests, backlogs and the kernel's page cache, which counts toward the limit too.
-  uint64_t room = (limit - std::min(limit, kWorkBytes)) / 2;
-  for (const auto& budget : budgets) room -= is_set(budget) ? std::min(room, *budget.second) : 0;
-  const uint64_t open = budgets.size() - std::ranges::count_if(budgets, is_set);
-  const uint64_t before = total();
-  std::vector<std::string> sizes;
-  for (const auto& budget : budgets) {
-    if (!is_set(budget)) *budget.second = std::min(*budget.second, std::max(room / open / kMiB * kMiB, kLeastBudget));
-    sizes.push_back(fmt::format("{} is {}", budget.first, Size(*budget.second)));
-  }
-
-  if (total() + kWorkBytes > limit) {
-    return fmt::format("its memory is limited to {}, but {}, and it needs {} besides: it may be killed under load",
-                       Size(limit), fmt::join(sizes, " and "), Size(kWorkBytes));
-  }
-  if (total() == before) return "";
-  return fmt::format("its memory is limited to {}, so {}", Size(limit), fmt::join(sizes, " and "));
+MemoryFacts FindMemoryFacts(std::optional<uint64_t> given) {
+  return {.given = given,
+          .group_limit = posix::MemoryLimit(),
+          .alone_in_group = posix::HasMemoryLimitAlone(),
+          .machine_bytes = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE))};
 }
 
 }  // namespace tercet::cli

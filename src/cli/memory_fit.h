@@ -1,17 +1,42 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
+#include "base/result.h"
 #include "base/settings.h"
+#include "cli/flags/command.h"
 #include "cluster/cluster_map.h"
 
+// How a node divides its memory. It grows past its defaults only into memory that is known to be its own, since a guess
+// at who shares the machine gets nodes killed (journal/one-memory-figure.md).
 namespace tercet::cli {
 
-// Lowers the budgets that the operator has not set, so that a node of this role fits into `limit` bytes. Returns a
-// warning for the log if it lowered any, or if the node does not fit all the same.
-std::string FitToMemory(Settings& settings, Role role, uint64_t limit);
+// Less has no room for the copies of one value of the largest size.
+inline constexpr uint64_t kLeastNodeMemory = 256 * kMiB;
 
-// What is then left for requests, replies and backlogs, as a share of their usual limits.
-uint64_t PerMilleOfLimits(const Settings& settings, Role role, uint64_t limit);
+// What is known of the memory that a node may use.
+struct MemoryFacts {
+  std::optional<uint64_t> given;  // By --memory.
+  std::optional<uint64_t> group_limit;
+  bool alone_in_group = false;  // No other process counts toward that limit.
+  uint64_t machine_bytes = UINT64_MAX;
+};
+
+struct MemoryFit {
+  uint64_t per_mille_of_limits = 1000;  // For requests, replies and backlogs.
+  std::string note;                     // For the log. Empty if the defaults stand.
+  bool is_warning = false;
+};
+
+// Sets the budgets that the operator has not named. Fails only if a figure was given that can't work: a node that finds
+// its control group too small goes on with a warning, since under a light load it may never need more.
+Result<MemoryFit> FitToMemory(Settings& settings, Role role, const MemoryFacts& facts);
+
+// The value of --memory.
+Value NodeMemory(std::optional<uint64_t>& into);
+
+// The facts of this process.
+MemoryFacts FindMemoryFacts(std::optional<uint64_t> given);
 
 }  // namespace tercet::cli

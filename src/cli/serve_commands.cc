@@ -21,7 +21,6 @@
 #include "control/etcd/etcd.h"
 #include "control/state/cluster_memory.h"
 #include "node/node.h"
-#include "posix/control_group.h"
 #include "posix/data_folder.h"
 #include "posix/host.h"
 #include "posix/places/places.h"
@@ -36,6 +35,7 @@ struct NodeFlags {
   PosixRuntime::Options runtime;
   S3Options s3;
   std::string advertise;
+  std::optional<uint64_t> memory;
   bool allow_volatile_data = false;
 };
 
@@ -93,15 +93,12 @@ Result<> FindHost(NodeOptions& node) {
 }
 
 // Returns whether the node has left only to be started again.
-Result<bool> RunNodeOnce(NodeFlags flags) {
+Result<bool> RunNodeOnce(NodeFlags flags, const MemoryFit& fit) {
   const auto created = RuntimeAt(flags.node.listen, flags.runtime);
   if (!created) return Fail(created.error());
   PosixRuntime& runtime = **created;
-  Settings& settings = flags.node.settings;
-  const uint64_t limit = posix::MemoryLimit().value_or(UINT64_MAX);
-  const std::string fit = FitToMemory(settings, flags.node.role, limit);
-  if (!fit.empty()) runtime.Log(Severity::kWarning, fit);
-  runtime.ShrinkLimits(PerMilleOfLimits(settings, flags.node.role, limit));
+  if (!fit.note.empty()) runtime.Log(fit.is_warning ? Severity::kWarning : Severity::kInfo, fit.note);
+  runtime.ShrinkLimits(fit.per_mille_of_limits);
   std::unique_ptr<Node> node;
   const auto leave = [&] { node->Leave([&runtime] { runtime.Stop(); }); };
   // Asked twice, it does not wait for the hand-over.
@@ -119,6 +116,8 @@ Result<> RunNode(NodeFlags flags) {
   if (auto durable = CheckStorage(flags); !durable) return durable;
   if (auto sound = CheckS3Flags(flags.s3); !sound) return sound;
   if (auto found = FindHost(flags.node); !found) return found;
+  const auto fit = FitToMemory(flags.node.settings, flags.node.role, FindMemoryFacts(flags.memory));
+  if (!fit) return Fail(fit.error());
   const auto advertise = AdvertisedAddress(flags.node.listen, flags.advertise, flags.node.controllers);
   if (!advertise) return Fail(advertise.error());
   flags.node.advertise = *advertise;
@@ -132,7 +131,7 @@ Result<> RunNode(NodeFlags flags) {
   posix::LimitLifeAfterSignal(Node::kLongestLeave + 500ms);
   // In the same process, since the program and the files that its flags name may have been replaced or used up.
   while (true) {
-    const Result<bool> again = RunNodeOnce(flags);
+    const Result<bool> again = RunNodeOnce(flags, *fit);
     if (!again.value_or(false)) return again.map([](bool) {});
   }
 }
@@ -224,6 +223,9 @@ Command NodeCommand() {
                    "A folder for its log of writes, best on a device of its own. Default: in the data folder."},
                   {"--listen", Endpoint(node.listen), "Its one port, for clients, peers and HTTP.", kRequired},
                   {"--control", EndpointList(node.controllers), "The controllers.", kRequired},
+                  {"--memory", NodeMemory(flags->memory),
+                   "The most memory that it may use, from which it sizes its memtables and caches. 4GiB suits heavy "
+                   "writes. Default: its control group's limit, if it is alone there. Else the settings below hold."},
                   {"--name", Text(node.name, "NAME"),
                    "Names an empty data folder, which then keeps that name. Default: the role and the address."},
                   {"--machine", Text(node.machine, "NAME"),

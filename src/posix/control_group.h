@@ -10,4 +10,8 @@ namespace tercet::posix {
 // control groups. `root` stands for "/".
 std::optional<uint64_t> MemoryLimit(const std::string& root = "");
 
+// Whether that limit is on the process's own group, and no other process is in it. A limit on a group around it is
+// never its alone, since a neighbour may start at any moment.
+bool HasMemoryLimitAlone(const std::string& root = "");
+
 }  // namespace tercet::posix

@@ -30,10 +30,23 @@ TEST_F(ControlGroups, TheLowestLimitAroundTheProcessCounts) {
   EXPECT_EQ(MemoryLimit(root / ""), 1000U);
 }
 
+TEST_F(ControlGroups, ALimitIsOnesOwnOnlyOnOnesOwnGroupWithNobodyElseInIt) {
+  const std::string self = std::to_string(getpid());
+  Write("proc/self/cgroup", "0::/data.slice/node.service");
+  Write("sys/fs/cgroup/data.slice/node.service/cgroup.procs", self);
+  Write("sys/fs/cgroup/data.slice/memory.max", "2000");
+  EXPECT_FALSE(HasMemoryLimitAlone(root / ""));
+  Write("sys/fs/cgroup/data.slice/node.service/memory.max", "2000");
+  EXPECT_TRUE(HasMemoryLimitAlone(root / ""));
+  Write("sys/fs/cgroup/data.slice/node.service/cgroup.procs", self + "\n0");
+  EXPECT_FALSE(HasMemoryLimitAlone(root / ""));
+}
+
 TEST_F(ControlGroups, AContainerOfTheFirstVersionSeesItsGroupAtTheTop) {
   Write("proc/self/cgroup", "5:cpu,cpuacct:/docker/1\n4:memory:/docker/1\n0::/");
   Write("sys/fs/cgroup/memory/memory.limit_in_bytes", "1000");
   EXPECT_EQ(MemoryLimit(root / ""), 1000U);
+  EXPECT_TRUE(HasMemoryLimitAlone(root / ""));
 }
 
 }  // namespace

@@ -64,6 +64,7 @@ Result<> LaunchTercet(const Layout& layout, Member& member) {
   if (member.is_node()) {
     add({"node", "--name", member.name, "--role", member.role, "--machine", member.name, "--allow-volatile-data"});
     if (member.role == "backup") command.insert(command.end(), layout.backup_flags.begin(), layout.backup_flags.end());
+    if (layout.memory != 0) add({"--memory", std::to_string(layout.memory)});
     if (!member.zone.empty()) add({"--zone", member.zone});
     for (const Address& controller : layout.Controllers()) add({"--control", ToString(controller)});
   } else if (member.role == kGateway) {

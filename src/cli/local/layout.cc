@@ -63,6 +63,7 @@ Result<Layout> Layout::Load(const std::string& dir) {
     layout.zones = json.value("zones", 0U);
     layout.backup_flags = json.value("backup_flags", layout.backup_flags);
     layout.users_file = json.value("users_file", "");
+    layout.memory = json.value("memory", layout.memory);
     layout.is_new = json.value("is_new", false);
     layout.dir = std::filesystem::canonical(dir);
     layout.is_copy = json.value("folder", FolderId(dir)) != FolderId(dir);
@@ -83,6 +84,7 @@ Result<> Layout::Save() const {
   stored["zones"] = zones;
   stored["backup_flags"] = backup_flags;
   stored["users_file"] = users_file;
+  stored["memory"] = memory;
   stored["is_new"] = is_new;
   stored["folder"] = FolderId(dir);
   auto listed = nlohmann::ordered_json::array();

@@ -51,6 +51,7 @@ struct Layout {
   bool is_copy = false;              // Of another folder, whose processes these members are.
   std::vector<std::string> backup_flags;
   std::string users_file;
+  uint64_t memory = 0;  // Each node's --memory, unless 0.
 
   // Fails with kNotFound if `dir` holds no cluster.
   static Result<Layout> Load(const std::string& dir);

@@ -12,12 +12,14 @@
 #include "base/admin_key.h"
 #include "cli/flags/keyring_flags.h"
 #include "cli/flags/s3_flags.h"
+#include "cli/flags/settings_table.h"
 #include "cli/flags/suggest.h"
 #include "cli/local/certificates.h"
 #include "cli/local/etcd.h"
 #include "cli/local/launch.h"
 #include "cli/local/readiness.h"
 #include "cli/local/reconfigure.h"
+#include "cli/memory_fit.h"
 #include "control/controller.h"
 #include "posix/data_folder.h"
 #include "posix/fd.h"
@@ -121,8 +123,28 @@ Result<> EnsureSecret(const Layout& layout) {
       .and_then([&] { return ReplaceFile(layout.SecretPath(), RandomToken() + "\n", 0600); });
 }
 
-// Starts and records nothing unless the ports are free.
+// Running nodes are checked too, since a figure that is remembered must not fail them at their next start.
+Result<> CheckMemory(const Layout& layout) {
+  if (layout.memory == 0) return {};
+  const MemoryFacts facts = FindMemoryFacts(layout.memory);
+  for (const Member& member : layout.members) {
+    if (!member.is_node()) continue;
+    Settings settings;
+    for (const auto& assignments : {layout.settings, member.settings}) {
+      for (const std::string& assignment : assignments) {
+        if (auto applied = ApplySetting(settings, assignment); !applied) return applied;
+      }
+    }
+    const Role role = member.role == "write" ? Role::kWrite : member.role == "merge" ? Role::kMerge : Role::kBackup;
+    if (const auto fit = FitToMemory(settings, role, facts); !fit)
+      return Fail(fit.error().code, fmt::format("{}: {}", member.name, fit.error().message));
+  }
+  return {};
+}
+
+// Starts and records nothing unless the ports are free, and the nodes fit their memory.
 Result<> Start(Layout& layout, const std::vector<Member*>& stopped) {
+  if (auto fits = CheckMemory(layout); !fits) return fits;
   // Whatever starts in a copy would join the original, if any of that runs.
   for (const Member& member : layout.members) {
     if (auto free = layout.is_copy ? CheckPorts(member) : Result<>(); !free) return free;
@@ -248,7 +270,9 @@ Result<Layout> StartMissing(const std::string& dir, const LocalShape& shape, con
   }
   const auto old_settings = layout->settings;
   Remember(layout->settings, settings);
-  if (stopped.size() < layout->members.size() && !std::ranges::is_permutation(old_settings, layout->settings)) {
+  const bool new_memory = shape.memory && std::exchange(layout->memory, *shape.memory) != *shape.memory;
+  if (stopped.size() < layout->members.size() &&
+      (new_memory || !std::ranges::is_permutation(old_settings, layout->settings))) {
     fmt::print(stderr, "Processes that are running keep their own settings until they restart.\n");
   }
   return Start(*layout, stopped)

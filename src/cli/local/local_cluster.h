@@ -26,9 +26,10 @@ struct LocalShape {
   std::optional<uint32_t> control;
   std::optional<uint32_t> gateway;
   bool tls = false;
-  std::optional<uint32_t> zones;  // An existing cluster takes these too: its nodes restart into them, one by one.
-  S3Options s3;                   // If it has an endpoint, for the backups that start from now on.
-  std::string users_file;         // If there is one, for the processes that start from now on.
+  std::optional<uint32_t> zones;   // An existing cluster takes these too: its nodes restart into them, one by one.
+  std::optional<uint64_t> memory;  // For each node that starts from now on.
+  S3Options s3;                    // If it has an endpoint, for the backups that start from now on.
+  std::string users_file;          // If there is one, for the processes that start from now on.
 };
 
 // Starts whatever is not running, and returns once every shard serves.
