@@ -1,10 +1,13 @@
 #!/usr/bin/env python3
 """Runs the same workloads against Tercet and its peers, on the same cores and disk.
 
-    benchmarks/compare.py --dir /srv/scratch                      the comparisons in docs/benchmarks.md
+    benchmarks/compare.py --dir /srv/scratch --best               the default path's best rate at a p99 of 25 ms
+    benchmarks/compare.py --dir /srv/scratch --pair old/tercet    two programs side by side, for a busy machine
+    benchmarks/compare.py --dir /srv/scratch                      every case, on every store
     benchmarks/compare.py --dir /srv/scratch --stores valkey tercet --cases rollout --runs 1
 
-It prints a line for each run of each case, and then the median and range of each figure:
+The first two time what a deployment gets: a gateway, whose CPU counts, `--memory 4GiB` and a new cluster's shards.
+See default_path.py. It prints a line for each run of each case, and then the median and range of each figure:
 
   rate, core   writes or requests a second, and for each core-second of all servers
   p99          in ms; and then that of any other kind of read
@@ -24,19 +27,17 @@ import itertools
 import json
 import os
 import shlex
-import shutil
 import statistics
 import subprocess
 import sys
 import time
 from collections import defaultdict
 from collections.abc import Iterator
-from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
 
-HERE = Path(__file__).resolve().parent
-Figures = dict[str, float]
+import default_path
+from cases import CASES, METERS, READ_KINDS, SURGE, Case, Figures, best_pipes, figures_of, line_of, shown
+from stores import HERE, bench, peer_cluster, run, tercet_cluster
 
 # Default settings, on as many nodes as suit 16 cores.
 FULL = "--write 4 --merge 2 --backup 4"
@@ -54,94 +55,15 @@ RESIZED = {"tercet-small": (0.25, 0.7), "tercet-tenfold": (2.5, 3)}
 # What the variants run, unless --cases says.
 MAIN_CASES = {"tercet-lean": ("state", "history", "large"), "tercet-tls": ("rollout",),
               "tercet-wide": ("rollout", "rollout-2m"), **dict.fromkeys(RESIZED, ("state",))}
-PEER_PAIRS = 6
-# Each data set is about 4.5 GiB of keys and values.
-METERS = {"state": 500_000, "history": 6_500, "large": 6_000}
-# Connections and depth, as each store likes them best. A durable Kvrocks write holds a thread through its sync.
-SMALL_PIPES = {"tercet": "32 600", "valkey": "384 300", "kvrocks": "1024 8"}
-LARGE_PIPES = {"tercet": "32 16", "valkey": "96 8", "kvrocks": "192 4"}
-READ_PIPES = "--connections 48 --depth 100"
-SURGING = "--surge scattered --surge-start 0s --surge-length 24h"
-SURGE = f"--ops set {SURGING}"
-READ_KINDS = ("read", "scan", "range", "backup_read", "backup_scan")
 
 
-@dataclass(frozen=True)
-class Case:
-    mix: str
-    flags: str  # {pipes} stands for the store's connections and depth.
-    measures: str = "write"
-    tercet_only: bool = False
-    long: bool = False
-    clients: int = 8
-    stretch: int = 1  # Of a case that is not long.
-    in_surge: bool = False  # Another generator writes meanwhile, so that no read waits in a connection behind a write.
-
-
-CASES = {
-    "rollout": Case("state", f"{SURGING} {{pipes}}", long=True, clients=24),
-    "rollout-600k": Case("state", "--rate 600k", tercet_only=True, long=True, clients=24),
-    "rollout-2m": Case("state", f"{SURGING} --rate 606.1k", tercet_only=True, long=True, clients=24),
-    "state": Case("state", "--ops set {pipes}", long=True),
-    "expiring": Case("state", "--ops set --expire-after 24h {pipes}", long=True),
-    "unpipelined": Case("state", "--ops set --connections 4000 --depth 1", stretch=3),
-    "get-hot": Case("state", f"--ops get-hot --backup-share 0 {READ_PIPES}", "read"),
-    "get-deep": Case("state", f"--ops get --backup-share 0 {READ_PIPES}", "read"),
-    "get-absent": Case("state", f"--ops get-absent --backup-share 0 {READ_PIPES}", "read"),
-    "five-reads": Case("state", "--ops set=1,get-hot=4,get-absent=1 --backup-share 0 {pipes}", long=True),
-    "scan": Case("state", "--ops scan --backup-share 0 --connections 48 --depth 10", "scan"),
-    "backup-hot": Case("state", f"--ops get-hot --backup-share 1 {READ_PIPES}", "backup_read"),
-    "backup-deep": Case("state", f"--ops get --backup-share 1 {READ_PIPES}", "backup_read"),
-    "backup-absent": Case("state", f"--ops get-absent --backup-share 1 {READ_PIPES}", "backup_read"),
-    "backup-scan": Case("state", "--ops scan --backup-share 1 --connections 48 --depth 10", "backup_scan"),
-    "surge": Case("state", "--ops get=6,get-hot=2,get-absent=1,scan=1 --rate 10k --tick 100us", "read",
-                  tercet_only=True, stretch=3, in_surge=True),
-    "mset": Case("state", "--ops mset --batch 4 --connections 32 --depth 100", tercet_only=True),
-    "multi": Case("state", "--ops multi --batch 4 --connections 32 --depth 100", tercet_only=True),
-    "ifnewer": Case("state", "--ops ifnewer {pipes}", tercet_only=True),
-    "incr": Case("state", "--ops incr --connections 32 --depth 100", tercet_only=True),
-    "range": Case("state", "--ops range --backup-share 0 --connections 8 --depth 1", "range", tercet_only=True),
-    "del": Case("state", "--ops del {pipes}", tercet_only=True),
-    "history": Case("history", "--ops set {pipes} --large-share 0.03", long=True),
-    "history-steady": Case("history", "--ops set --connections 32 --depth 100", tercet_only=True, long=True),
-    "large": Case("large", "--ops set {pipes}", long=True),
-}
-
-
-def run(command: str) -> str:
-    return subprocess.run(shlex.split(command), check=True, capture_output=True, text=True).stdout
-
-
-def flags_for_another_build(folder: Path) -> str:
-    """A bench can't ask the controllers of another build, so it is told the nodes."""
-    nodes = json.loads((folder / "nodes.json").read_text())
-    role, way = ("gateway", "--through gateway") if nodes[0]["role"] == "gateway" else ("write", "")
-    seeds = ",".join(f"{node['host']}:{node['port']}" for node in nodes if node["role"] == role)
-    return f"{way} --connect {seeds} --pids " + ",".join(f"{node['role']}={node['pid']}" for node in nodes)
-
-
-@contextlib.contextmanager
-def running(store: str, mix: str, options: argparse.Namespace, more: str) -> Iterator[str]:
-    """Starts a fresh store, and gives the flags with which the bench finds it."""
-    folder = options.dir / store
-    pinned = f"taskset -c {options.server_cores}"
-    if store in TERCET_STORES:
-        start = f"{options.tercet} local up --dir {folder} --port {options.port} {TERCET_STORES[store]}"
-        if not options.gateway and "--gateway" in run(f"{options.tercet} local up --help"):  # 0.3.0 has none.
-            start += " --gateway 0 --set direct_clients=true"
-        run(f"{pinned} {start} {more}")
-        flags = f"--dir {folder}" if options.bench == options.tercet else flags_for_another_build(folder)
-        stop = f"{options.tercet} local down --dir {folder}"
-    else:
-        tuning = {"kvrocks": "rocksdb.enable_blob_files yes", "valkey": "auto-aof-rewrite-percentage 100"}
-        config = shlex.quote(f"PEER_CONFIG={'' if mix == 'state' else tuning[store]}")
-        flags = run(f"env {config} {pinned} {HERE}/peer.sh up {store} {folder} {options.port} {PEER_PAIRS}")
-        stop = f"{HERE}/peer.sh down {folder}"
-    try:
-        yield flags.strip()
-    finally:
-        run(stop)
-        shutil.rmtree(folder)
+def running(store: str, mix: str, options: argparse.Namespace, more: str) -> contextlib.AbstractContextManager[str]:
+    if store not in TERCET_STORES:
+        return peer_cluster(store, mix, options)
+    flags = TERCET_STORES[store]
+    if not options.gateway and "--gateway" in run(f"{options.tercet} local up --help"):  # 0.3.0 has none.
+        flags += " --gateway 0 --set direct_clients=true"
+    return tercet_cluster(options.tercet, options.dir / store, options.port, f"{flags} {more}", options)
 
 
 def compressed_share(mix: str, options: argparse.Namespace) -> float:
@@ -175,32 +97,8 @@ def await_calm(cores: str) -> None:
             return
 
 
-def figures_of(result: dict[str, Any], case: Case) -> Figures:
-    total = result["total"]
-    writes = case.measures == "write"
-    done = total[case.measures]["keys" if writes else "done"]
-    figures = {"rate": done / result["seconds"], "core": done / sum(total["cpu_seconds"].values())}
-    for kind in (case.measures, *READ_KINDS):
-        if total[kind]["done"]:
-            p99 = total[kind]["p99_ms"]
-            figures["p99" if kind == case.measures else kind] = float("inf") if p99 is None else p99
-    figures["rss"] = total["largest_resident_bytes"] >> 20
-    if case.long:
-        roles = {role: cpu for role, cpu in total["cpu_seconds"].items() if role in ("write", "merge", "backup")}
-        figures |= {f"{role}_us": 1e6 * cpu / done for role, cpu in roles.items()}
-        figures["disk"] = total["disk_bytes_per_user_byte"]
-        if debts := [second["debts"] for second in result["timeline"][result["warmup_seconds"]:] if second["debts"]]:
-            figures["debt"] = (debts[-1]["debt_bytes"] - debts[0]["debt_bytes"]) >> 20
-    return {**figures, **total["errors"]}
-
-
-def bench(command: str) -> dict[str, Any]:
-    return dict(json.loads(run(command)))
-
-
 def measure(store: str, mix: str, names: list[str], options: argparse.Namespace) -> Iterator[tuple[str, Figures]]:
-    connections, depth = (LARGE_PIPES if mix == "large" else SMALL_PIPES)[store.split("-")[0]].split()
-    pipes = f"--rate {options.rate}" if options.rate else f"--connections {connections} --depth {depth}"
+    pipes = f"--rate {options.rate}" if options.rate else best_pipes(store, mix)
     data_share, time_share = RESIZED.get(store, (1, 1))
     state = options.dir / "keys.state"
     state.unlink(missing_ok=True)
@@ -246,10 +144,6 @@ def measure(store: str, mix: str, names: list[str], options: argparse.Namespace)
     state.unlink()
 
 
-def shown(value: float) -> str:
-    return f"{value:.0f}" if abs(value) >= 100 else f"{value:.3g}"
-
-
 def cases_of(store: str, mix: str, options: argparse.Namespace) -> list[str]:
     return [name for name in options.cases or MAIN_CASES.get(store, CASES)
             if CASES[name].mix == mix and (store in TERCET_STORES or not CASES[name].tercet_only)]
@@ -261,7 +155,7 @@ def compare(options: argparse.Namespace) -> None:
         names = cases_of(store, mix, options)
         for name, figures in measure(store, mix, names, options) if names else ():
             title = f"{options.label or store} {name}:"
-            print(title, *(f"{figure} {shown(value)}" for figure, value in figures.items()), flush=True)
+            print(title, line_of(figures), flush=True)
             for figure, value in figures.items():
                 runs[title][figure].append(value)
     if options.runs > 1:
@@ -277,15 +171,21 @@ def main() -> None:
     parser.add_argument("--tercet", default=str(HERE.parent / "build/release/tercet"))
     parser.add_argument("--bench", help="another build, to generate the load with")
     stores = [*TERCET_STORES, "valkey", "kvrocks"]
-    parser.add_argument("--stores", nargs="+", choices=stores, default=stores)
+    parser.add_argument("--stores", nargs="+", choices=stores)
     parser.add_argument("--cases", nargs="+", choices=CASES)
-    parser.add_argument("--runs", type=int, default=3)
+    mode = parser.add_mutually_exclusive_group()
+    mode.add_argument("--best", action="store_true", help="search the default path's best rate within --p99")
+    mode.add_argument("--pair", metavar="PROGRAM", help="run it beside --tercet at one --rate, and compare their CPU")
+    parser.add_argument("--p99", type=float, default=25, help="in ms, for --best")
+    parser.add_argument("--pair-up", help="more flags for the `tercet local up` of --pair; default: as --up")
+    parser.add_argument("--runs", type=int, help="default: 3, or 1 with --best or --pair")
     parser.add_argument("--server-cores", default="0-15")
     parser.add_argument("--load-cores", default="16-31")
     parser.add_argument("--port", type=int, default=7400)
-    parser.add_argument("--seconds", type=int, default=60, help="of each long case, after half as long to warm up")
+    parser.add_argument("--seconds", type=int,
+                        help="of each long case, after half as long to warm up; default: 60, or 30 in those modes")
     parser.add_argument("--short-seconds", type=int, default=4, help="of the other cases; some take thrice as long")
-    parser.add_argument("--scale", type=float, default=1, help="multiplies the data")
+    parser.add_argument("--scale", type=float, help="multiplies the data; default: 1, 0.4 with --best, 0.1 with --pair")
     parser.add_argument("--shards", type=int, help="of Tercet's cluster")
     parser.add_argument("--gateway", action="store_true", help="send the load through a gateway, on the servers' cores")
     parser.add_argument("--up", default="", help="more flags for `tercet local up`")
@@ -296,10 +196,19 @@ def main() -> None:
     parser.add_argument("--label", help="starts each line, in place of the store's name")
     options = parser.parse_args()
     options.bench = options.bench or options.tercet
+    if options.best or options.pair:
+        defaults = {"runs": 1, "seconds": 30, "scale": 0.4 if options.best else 0.1, "stores": ["tercet", "valkey"],
+                    "cases": ["rollout"], "pair_up": options.up}
+        paced = [name for name, case in CASES.items() if "{pipes}" in case.flags]
+        if not set(options.cases or ()) <= set(paced):
+            parser.error(f"--best and --pair take only the cases {', '.join(paced)}")
+    else:
+        defaults = {"runs": 3, "seconds": 60, "scale": 1, "stores": stores}
+    vars(options).update({name: value for name, value in defaults.items() if getattr(options, name) is None})
     if options.shards:
         options.up += f" --shards {options.shards}"
     options.dir.mkdir(parents=True, exist_ok=True)
-    compare(options)
+    (default_path.best if options.best else default_path.pair if options.pair else compare)(options)
 
 
 if __name__ == "__main__":
