@@ -3,12 +3,12 @@
 
 #include "cli/commands.h"
 #include "cli/flags/keyring_flags.h"
+#include "cli/flags/memory_fit.h"
 #include "cli/flags/s3_flags.h"
 #include "cli/flags/settings_table.h"
 #include "cli/flags/values.h"
 #include "cli/local/layout.h"
 #include "cli/local/local_cluster.h"
-#include "cli/memory_fit.h"
 
 namespace tercet::cli {
 namespace {

@@ -11,6 +11,7 @@
 
 #include "base/admin_key.h"
 #include "cli/flags/keyring_flags.h"
+#include "cli/flags/memory_fit.h"
 #include "cli/flags/s3_flags.h"
 #include "cli/flags/settings_table.h"
 #include "cli/flags/suggest.h"
@@ -19,7 +20,6 @@
 #include "cli/local/launch.h"
 #include "cli/local/readiness.h"
 #include "cli/local/reconfigure.h"
-#include "cli/memory_fit.h"
 #include "control/controller.h"
 #include "posix/data_folder.h"
 #include "posix/fd.h"

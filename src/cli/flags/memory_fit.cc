@@ -1,4 +1,4 @@
-#include "cli/memory_fit.h"
+#include "cli/flags/memory_fit.h"
 
 #include <fmt/format.h>
 #include <unistd.h>
