@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Draws docs/images/scaling.png from the saved results in benchmarks/results."""
+"""Draws journal/details/images/scaling.png from the saved results in benchmarks/results."""
 
 import json
 import statistics
@@ -56,7 +56,7 @@ def main() -> None:
     against_nodes(controller, "The leading controller, % of a core", {
         "stand-in nodes": (results("scaling-controller.jsonl"), lambda row: row["cpu_percent"]),
         "real nodes, one machine": (local, lambda row: row["idle"]["controller_cpu_percent"])})
-    figure.savefig(ROOT / "docs/images/scaling.png", dpi=80)
+    figure.savefig(ROOT / "journal/details/images/scaling.png", dpi=80)
 
 
 if __name__ == "__main__":

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Grows and shrinks each role of a local cluster under load, prints each figure beside its goal, and draws the plots.
 
-    benchmarks/scenarios.py --dir /srv/scratch                    every scenario of docs/resizing.md
+    benchmarks/scenarios.py --dir /srv/scratch                    every scenario of journal/details/resizing.md
     benchmarks/scenarios.py --dir /srv/scratch --scenarios debt --surge-seconds 120 --out /srv/scratch/trial
     benchmarks/scenarios.py --redraw                              only the plots, from benchmarks/results
 """
@@ -395,7 +395,7 @@ SCENARIOS: dict[str, Callable[[Options], Record]] = {
     "catch-up": lambda options: catch_up(options, 1, options.gigabytes),
     "catch-up-pair": lambda options: catch_up(options, 2, options.pair_gigabytes),
 }
-IN_DOCS = ("resize", "debt", "catch-up")
+IN_JOURNAL = ("resize", "debt", "catch-up")
 
 
 def main() -> None:
@@ -436,8 +436,8 @@ def main() -> None:
             SCENARIOS[name](options).save(saved)
         record = Record(**json.loads(saved.read_text()))
         record.show()
-        if options.out or name in IN_DOCS:
-            record.draw((options.out or ROOT / "docs/images") / f"{name}.png")
+        if options.out or name in IN_JOURNAL:
+            record.draw((options.out or ROOT / "journal/details/images") / f"{name}.png")
 
 
 if __name__ == "__main__":

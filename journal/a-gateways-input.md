@@ -1,5 +1,7 @@
 # A gateway's memory under a large pool
 
+Area: gateway. Kind: decision. State: current.
+
 **The problem.** In a container of 128 MiB, 1,000 connections each pipelined 100 values of 1 KB, and the gateway took about 200 MiB. Each socket gave up to 256 KiB before the budget was asked.
 
 | Peak of anonymous memory in MiB, with `--memory` at 64 MiB; one run each | 1,000 connections | 4,000 |

@@ -1,5 +1,7 @@
 # Going on without an absent member
 
+Area: log. Kind: decision. State: off by default, as `trust_disks`.
+
 This was the default in release 0.4.0, and it [lost writes](bugs/KN1-a-shard-went-on-without-the-last-copy.md). It now takes the setting `trust_disks`, and [the alarm](bugs/V22-the-last-half-second-raised-no-alarm.md) has changed too.
 
 ## The problem
@@ -7,7 +9,7 @@ This was the default in release 0.4.0, and it [lost writes](bugs/KN1-a-shard-wen
 After a stop of the whole cluster, one write node of three that did not return left 44 of 64 shards waiting for an operator. The operator could only run a plain salvage, which lost nothing.
 The wait had a proof ([R17](bugs/R17-R24-R26-R36-two-faults-that-need-an-operator.md)): a present member might run on an old image, or have lost its last write, and nothing could tell.
 The same blindness lost writes in [D7](bugs/D7-a-blanked-last-write.md) and [D8](bugs/D8-an-old-image-and-a-lost-disk.md). So the cluster first had to be able to tell, nearly always.
-[The manual](../docs/log.md#marks) has the rules and what they assume of disks.
+[The manual](details/log.md#marks) has the rules and what they assume of disks.
 
 ## Marks
 

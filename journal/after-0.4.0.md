@@ -1,5 +1,7 @@
 # The work after 0.4.0 that was set aside
 
+Area: tools. Kind: decision. State: set aside, and ported in part.
+
 [One patch](patches/after-0.4.0.patch) against 72d5279e holds work that never passed CI. Its last state does not even build: `tests/fuzz/xread.cc` binds three names to a struct of four fields.
 Speed work, a feature, a new manual and fixes of lost data were all in one change, and the last full check ran well before its end. So the fixes were lost with the rest.
 Release 0.5.0 starts again from 72d5279e, and takes over only fixes, each with its test.

@@ -1,5 +1,7 @@
 # Eras of the archive's seconds
 
+Area: archive. Kind: decision. State: current.
+
 ## The problem
 
 An archive names its states by the time of day. Once the clocks are set back, one name means two instants, and release 0.5.0 inferred from the seconds alone which chains were from before the step.

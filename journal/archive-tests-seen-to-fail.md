@@ -1,5 +1,7 @@
 # The archive's tests, seen to fail
 
+Area: testing. Kind: check. State: of its time.
+
 Most tests of the archive's first fixes were written after them. So we switched each fix off in a local build, and ran them.
 
 | Bug | What was switched off | What failed |

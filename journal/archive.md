@@ -1,5 +1,7 @@
 # The archive
 
+Area: archive. Kind: decision. State: current.
+
 ## The problem
 
 A trial as a platform team ended in a "no-go" first of all because nothing could be undone. A bad script's deletions reach every backup in milliseconds, nothing survives the loss of the site,

@@ -1,5 +1,7 @@
 # Turning slow merges into slow writers
 
+Area: storage. Kind: decision. State: current.
+
 **Problem.** Offered twice what the merge nodes can drain, writers must slow smoothly and then be refused, with memory and
 disk bounded. The parts existed, and had run only in unit tests. `benchmarks/scenarios.py --scenarios debt` ran them on real
 processes: two write nodes with a debt limit of 256 MiB, one merge node, 5 million keys. The merge node is slowed by

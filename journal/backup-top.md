@@ -1,5 +1,7 @@
 # What a backup does with the log
 
+Area: storage. Kind: decision. State: current.
+
 A backup must answer reads of writes that are not yet in the deep levels. Building a top of its own repeats the owner's
 flushes and small merges, and that CPU counts against every write.
 

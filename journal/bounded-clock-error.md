@@ -1,5 +1,7 @@
 # The clock's error has a bound
 
+Area: time. Kind: decision. State: current.
+
 **The problem.** Three cases let a key expire early, each with an expected failure in `tests/known`.
 
 | Id | Case | Early by | Now |

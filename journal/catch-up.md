@@ -1,5 +1,7 @@
 # Filling a new backup under load
 
+Area: storage. Kind: decision. State: current.
+
 **Problem.** An empty backup must copy its share with at least 70% of the spare bandwidth, while live writes keep 95% of
 their rate and a p99 within 1.5 times calm. `benchmarks/scenarios.py --scenarios catch-up` measured it for the first time,
 at 300,000 writes/s, on a machine that other work shared.
@@ -43,7 +45,7 @@ four times, as long as each fetch took ([patch](patches/resting-fetches.patch)),
 That is no gain that we can tell from noise, for twice the time with fewer copies, so it was dropped. The spike lasts one
 second either way, which points at 64 epoch changes at once.
 
-Changes of epoch are now spread over time, and replay and backfill go in slices behind live writes ([failover](../docs/failover.md)). Together with the
+Changes of epoch are now spread over time, and replay and backfill go in slices behind live writes ([failover](details/failover.md)). Together with the
 change below, the first second has a p99 of about 22 ms and the next 13, against 8.6 calm.
 
 ## Whole, and not answering

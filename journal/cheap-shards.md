@@ -1,5 +1,7 @@
 # Making a shard cheap
 
+Area: speed. Kind: decision. State: current.
+
 **Problem.** With 4,096 shards nearly every record holds one write. Three write nodes and two backups took 3.6 cores for 50,000 writes a second, and 1.9 with 64 shards. We expected headers, checksums
 and the codec. They were under 5%. The profile was pointer chasing: `Logs::Of` 3.8%, `LogStore::Get` 3.2%, `FedTop::applied` 3.2%, `Reach` 2.6%, and sixty more like them, each a miss in the cache.
 

@@ -1,5 +1,7 @@
 # The check of 0.2.0's promises
 
+Area: testing. Kind: check. State: of its time.
+
 A model that had no hand in the product's code made this check, with a recording client and a checker that share none of it. **No run showed a loss or a wrong
 answer.** It found [one outage that a loosened test had hidden](#a-flooded-link-went-unnoticed), which is fixed, and [some flaws that are open](#open).
 The method is that of [the check of 0.1.0](final-check.md), and its list of promises still holds. This entry has what is new.
@@ -96,8 +98,8 @@ early, after 8 to 13 s. The flapping at 10 Mbit/s did not recur in two trials, t
 - **A backup with a thin link costs sound write nodes their shards.** On dbdcfb5 one lost all 21 for 7 s. On 6bc75c6 the shares went from 22/21/21 to 31/21/12, back, and to 37/12/15 within 12 s, while the
   backup was up and down by turns. Clients saw only the p99 above.
 - **A healed partition passes for a slow link.** The node is named `slow-link` for about 25 s and gets its shards back by steps. After a one-way partition another, sound write node was named `trailing-log`.
-- **Cutting off a zone paused some shards for about 7 s** in the first spread run, where that zone held the leading controller. [zones.md](../docs/zones.md) has 4.3 s, on one machine.
-- A version was remembered late in 67 reads, by up to 1.8 s. [time.md](../docs/time.md) allows that while an owner does not answer; "exactly" in the list of promises does not say so.
+- **Cutting off a zone paused some shards for about 7 s** in the first spread run, where that zone held the leading controller. [zones.md](details/zones.md) has 4.3 s, on one machine.
+- A version was remembered late in 67 reads, by up to 1.8 s. [time.md](details/time.md) allows that while an owner does not answer; "exactly" in the list of promises does not say so.
 
 ## Not covered
 

@@ -1,5 +1,7 @@
 # The independent check of 0.4.0
 
+Area: testing. Kind: check. State: of its time.
+
 A model that had written none of 0.4.0 listed what the promises let a client observe, recorded clients under faults, and checked the record.
 The commit was 9415cba, built with `-O1`. Before the check, the same model had tested the gateway's handling of repeats and fixed [A1](bugs/A1-repeats-that-the-gateway-did-not-recognise.md), so it is not independent of that fix.
 

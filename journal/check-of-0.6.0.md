@@ -1,5 +1,7 @@
 # The independent check of 0.6.0
 
+Area: testing. Kind: check. State: of its time.
+
 A model that had written none of 0.6.0 recorded what clients sent and got back while nodes failed under load, and checked each record against the promises.
 The recorder and the checker share no code with Tercet, and are not in this repository. All runs were on one machine of 32 cores, whose load was 39 to 190 from other work, so they say nothing of speed.
 

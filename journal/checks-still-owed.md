@@ -1,5 +1,7 @@
 # Checks that the fixes of 0.3.0 have had, and are still owed
 
+Area: testing. Kind: check. State: of its time.
+
 Each fix should be tried on real processes by a model that did not write it, with a variation that its own test lacks. This page says which have been. Each row is one run of each variation unless it says otherwise,
 on a busy machine, with clients that talk to the nodes directly. Most disk faults came from a preloaded library that fails or hangs one kind of call in one folder. "Under load" means the fault suite's load and history check. Most runs came before the log learned to go on without an absent member.
 

@@ -1,5 +1,7 @@
 # Checks that could pass wrongly
 
+Area: testing. Kind: check. State: of its time.
+
 ## The problem
 
 A reading of the tests found four ways in which a run could pass without showing anything. None had hidden a bug: after the

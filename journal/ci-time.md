@@ -1,5 +1,7 @@
 # Bringing CI under 20 minutes
 
+Area: testing. Kind: decision. State: current.
+
 A run took 34 minutes on 32 cores. The sources are compiled for the release, under two sanitizers and for the next release, and clang-tidy parses them all once more.
 Rolling a real build of the last release adds another. All figures are CPU seconds on a busy machine, so compare only within a row.
 

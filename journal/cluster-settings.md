@@ -1,5 +1,7 @@
 # Settings that belong to the cluster
 
+Area: control. Kind: decision. State: current.
+
 ## The problem
 
 Each process read its own flags. One write node of three with `keep_versions_for=0s` let 98 of 300 stale messages bring deleted keys back, and status was healthy

@@ -1,5 +1,7 @@
 # A holder with fifty times more data than memory
 
+Area: storage. Kind: decision. State: current.
+
 ## The problem
 
 A cold `GET` should take one disk read, and nothing should grow faster than the data. [Earlier runs](cold-reads.md) had a cache that held every index and filter.

@@ -1,5 +1,7 @@
 # Cold reads
 
+Area: storage. Kind: decision. State: current.
+
 ## The problem
 
 With ten times more data than memory, a `GET` cost about five times the CPU of a cached one. Each miss blocked a worker in `pread`, and the

@@ -1,5 +1,7 @@
 # A command is one row and one function
 
+Area: gateway. Kind: decision. State: current.
+
 **Problem.** A new command needed a verb, a row, a case where `Transaction` parsed it, one where it ran it, and entries in the lists of
 which steps use values and which only delete. About thirty commands were about to be added.
 

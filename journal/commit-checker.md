@@ -1,5 +1,7 @@
 # The checker of commits
 
+Area: testing. Kind: decision. State: current.
+
 **Problem.** Seeds were judged by what clients saw. A removed fence shows there only if the right fault follows it, so most removals passed every seed
 ([R75](bugs/R75-faults-that-only-scripts-catch.md), [fences.md](fences.md)). An owner that committed on one copy failed 1 seed in 60.
 

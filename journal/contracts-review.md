@@ -1,5 +1,7 @@
 # The code against the documents of Linux, etcd and Redis
 
+Area: testing. Kind: check. State: of its time.
+
 The simulator and the fake etcd were written beside the code, and could share its wrong beliefs. So the code was read
 against the sources below. No mismatch that was found could give a wrong value, and one could leave a copy of a file not durable.
 

@@ -1,5 +1,7 @@
 # Contradictions in the manual
 
+Area: testing. Kind: check. State: of its time.
+
 A model that listed the promises of 0.2.0 found 24 places where the manual contradicted itself or the code. Another model settled them against 0.3.0.
 A sentence was changed only where the program's behaviour is right. Where the program breaks a promise, the promise stands and the bug is open.
 

@@ -1,5 +1,7 @@
 # What the fixes of 0.3.0 cost
 
+Area: speed. Kind: figures. State: of its time.
+
 **The rollout mix.** Release 0.2.0 (ee9ffea) and commit 6bf6b18 took turns on one idle guest with 32 AMD EPYC vCPUs, 16 of them for the servers:
 
 ```sh

@@ -1,5 +1,7 @@
 # Scans behind many deletions
 
+Area: scans. Kind: decision. State: current.
+
 **Problem.** A queue of a million jobs had all but its last hundred deleted. Asking for the first ten then took 113 to 155 ms each time, and up
 to 1.9 s once the jobs had reached the deep levels, against 1 ms before the deletions. Every scan steps over every tombstone until a merge drops them.
 

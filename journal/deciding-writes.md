@@ -1,5 +1,7 @@
 # Deciding conditional writes, and one home for each request
 
+Area: log. Kind: decision. State: current.
+
 ## The problem
 
 In 0.1.0 a conditional write locked its slot, waited for the slot's last batch to commit, looked its keys up through the read

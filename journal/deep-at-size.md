@@ -1,5 +1,7 @@
 # The deep levels at real size
 
+Area: storage. Kind: decision. State: current.
+
 ## The problem
 
 With 30 TB in 4,096 shards, a shard has 7 GB in about 1,000 value files, and a holder has 500,000 files. The code had only met a few

@@ -1,5 +1,7 @@
 # Measuring garbage
 
+Area: storage. Kind: decision. State: current.
+
 ## The problem
 
 After 16,000 values of 16 KiB were deleted among 2.6 million small keys, 344 MiB stayed for five minutes against 119 live,

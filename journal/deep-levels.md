@@ -1,5 +1,7 @@
 # The shape of the deep levels, and where values go
 
+Area: storage. Kind: decision. State: current.
+
 Both were measured with `benchmarks/variants.sh` at c5c43a4; [the method](disk-and-network.md#method). Each figure is one
 run, or the range of two. "Deep" is the mean size of one copy's deep files, against the live data before compression.
 

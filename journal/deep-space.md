@@ -1,5 +1,7 @@
 # The size of the deep levels
 
+Area: storage. Kind: decision. State: current.
+
 ## The problem
 
 Deep files were 1.6 to 1.7 times the live data as compressed, against a goal of 1.5. Yet the policy never rests above 1.5,

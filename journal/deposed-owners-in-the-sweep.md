@@ -1,5 +1,7 @@
 # Making the sweep notice a read with no confirmation
 
+Area: testing. Kind: check. State: of its time.
+
 ## The problem
 
 With the confirmation of `get_stage` removed on purpose, 100 seeds passed. To show that fault, one client must write at a new owner, and another must then read the same key at the old one.

@@ -1,5 +1,7 @@
 # Descriptors and addresses
 
+Area: control. Kind: decision. State: current.
+
 ## Idle clients
 
 With a limit of 1,024 open files, 1,100 idle connections stopped every write node: the log could not open its next segment. The

@@ -1,5 +1,7 @@
 # Disk and network: how to issue I/O, and what to compress
 
+Area: speed. Kind: decision. State: current.
+
 ## Method
 
 `benchmarks/variants.sh` at c5c43a4, on an idle guest with 32 AMD EPYC vCPUs whose disk wrote 1.7 to 2.2 GiB/s. Each run is

@@ -1,5 +1,7 @@
 # An etcd that takes smaller transactions
 
+Area: control. Kind: decision. State: current.
+
 The leader put 127 keys in a transaction, which is what etcd allows by default. With `--max-txn-ops 64`, an idle cluster looked healthy. When an owner
 was killed, its 128 shards stayed down, and status blamed the new owner, since the same refused transaction was sent for ever.
 

@@ -1,5 +1,7 @@
 # Expiry by the logged time of day
 
+Area: time. Kind: decision. State: current.
+
 Users had no deadlines for commands, and retention meant reading every row. Copies that expire keys by their own clocks disagree, and a key returns when the next owner's
 clock is behind. So a value is gone only once the shard has logged a time past its deadline. [measured-time.md](measured-time.md) has the first design.
 

@@ -1,5 +1,7 @@
 # Export and import are clients, with two commands of their own
 
+Area: tools. Kind: decision. State: current.
+
 **The problem.** There was no way in from Redis, no way out, and no undo. Replaying a dump with `IFNEWER` restored none of 490 deleted keys, since each remembered its version, and nothing said so.
 
 ## How a row gets in

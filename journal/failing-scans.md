@@ -1,5 +1,7 @@
 # Scans that fail take turns
 
+Area: scans. Kind: decision. State: current.
+
 ## The problem
 
 On real machines, one write node stuttered for 15 s under 2 million writes and 50 ranges a second, and the cluster never recovered. Scans across shards made it worse.

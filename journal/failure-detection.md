@@ -1,5 +1,7 @@
 # Deciding that a node is down
 
+Area: control. Kind: decision. State: current.
+
 ## The problem
 
 Writes must resume within 250 ms of a killed owner and 1 s of a frozen one. A node that only the controller can't hear

@@ -1,5 +1,7 @@
 # Faults on real processes
 
+Area: testing. Kind: decision. State: current.
+
 ## The problem
 
 The simulator replaces `src/posix` and etcd, so it says nothing of them. `tercet bench` checks its answers, but it records

@@ -1,5 +1,7 @@
 # Do the tests of the log and the roles have teeth?
 
+Area: testing. Kind: check. State: of its time.
+
 **Problem.** A fence that no test misses can be removed by accident, and random seeds reach most of these races rarely or
 never. [hand-off.md](hand-off.md) has the same study for the deep levels, and
 [commit-checker.md](commit-checker.md) repeats it with a judge that hears every commit.

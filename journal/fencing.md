@@ -1,5 +1,7 @@
 # How role changes are fenced
 
+Area: log. Kind: decision. State: current.
+
 ## The problem
 
 A shard's owner, standby, merge node and backups all change under load, and any of them can be paused, cut off, or

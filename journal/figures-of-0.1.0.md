@@ -1,7 +1,9 @@
 # The figures of release 0.1.0
 
+Area: speed. Kind: figures. State: of its time.
+
 These compared 0.1.0 with Valkey 9.1.0, Kvrocks 2.14.0 and the baseline, on plain writes with one backup copy and nobody reading. The commands
-are those of that release, in which the store `tercet` was today's `tercet-lean`. [Benchmarks](../docs/benchmarks.md) has the current figures.
+are those of that release, in which the store `tercet` was today's `tercet-lean`. [Benchmarks](details/benchmarks.md) has the current figures.
 
 ## Method
 
@@ -14,7 +16,7 @@ benchmarks/compare.py --dir /srv/scratch --stores tercet --tercet OLD --bench bu
   in speed by up to 1.8 times, so each comparison is made on one guest, with the stores taking turns.
 - **Stores.** Each acknowledges a write only after two syncs. Tercet has two nodes of each role and
   `backup_copies=1`, as the peers keep two copies. A peer has six pairs of a primary and a replica.
-- **Data.** About 4.5 GiB of each [mix](../docs/load-generator.md#data), all loaded first. A Tercet node has 128 MiB of memtables,
+- **Data.** About 4.5 GiB of each [mix](details/load-generator.md#data), all loaded first. A Tercet node has 128 MiB of memtables,
   64 MiB of cache and 256 MiB of top. The operating system's cache has room for every store's files.
 - **Load.** A closed loop, at each store's own depth, so p99 is mostly queueing. The generator checks every answer.
 - **CPU** is that of every server process, with merging, the controller and etcd.
@@ -73,7 +75,7 @@ Kvrocks uses all 16 cores and Tercet two to five, so Kvrocks has the higher rate
 | absent keys | 388 (345-420) | 91.6 (87.4-102) | 4.24x | 3.40x |
 | meter scans | 22.7 (9.7-26) | 3.42 (3.4-3.72) | 6.64x | 2.61x |
 
-Reads cost several times more once a holder's filters and indexes outgrow its `cache_bytes`; [Sizing](../docs/sizing.md#memory-worked-out) says how much to give.
+Reads cost several times more once a holder's filters and indexes outgrow its `cache_bytes`; [Sizing](details/sizing.md#memory-worked-out) says how much to give.
 
 In an open-loop surge of 660,000 writes a second, 10,000 reads a second have connections of their own, since a read behind a
 write waits for it. The goal is a p99 under 5 ms. **Owners miss it narrowly:** a read takes several turns of loops that are busy with
@@ -95,8 +97,8 @@ writes. On a faster guest, one run had 2.3 to 3.2 ms for all four.
 | The highest peak in any run | | 1.63 |
 | The largest process in any run | 288 MiB and four times what is in flight | 234 MiB |
 
-Deep files include merges under way and [spare files](../docs/deep.md), which may now take 4% more than in these runs; the next table has that.
-The limit on memory is [a node's formula](../docs/memory.md) with these settings. [Sizing](../docs/sizing.md#memory-worked-out) works out the memory for 2 billion keys.
+Deep files include merges under way and [spare files](details/deep.md), which may now take 4% more than in these runs; the next table has that.
+The limit on memory is [a node's formula](details/memory.md) with these settings. [Sizing](details/sizing.md#memory-worked-out) works out the memory for 2 billion keys.
 
 ## Against the baseline
 
@@ -153,7 +155,7 @@ taskset -c 16-23 tercet bench --dir D --ops set --meters 850000 --rate 2000k --w
 | Commit | Writes/s | p50 | p99, goal 25 ms | p99.9, goal 100 ms | Cores used | Note |
 |---|---|---|---|---|---|---|
 | 1fc3a73 | 2 million | 7.7 ms | 17.7 ms | 25.1 ms | 7.7 | Another guest, with the servers on 11 cores |
-| 0b117c2 | 2 million | 7.2 ms | **33.8 ms** | 59.9 ms | 7.1 | Fewer [spare files](../docs/deep.md), which has been undone |
+| 0b117c2 | 2 million | 7.2 ms | **33.8 ms** | 59.9 ms | 7.1 | Fewer [spare files](details/deep.md), which has been undone |
 | efb2651 | 2 million | 10 ms | **754 ms** | **1,470 ms** | 7.5 | The generator itself fell 1.5 s behind in the first 45 s |
 
 Every run held the rate with flat debt, and every key was read back right. **The goal for latency was met in one run of three, and not on the latest code.**

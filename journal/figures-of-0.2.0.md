@@ -1,5 +1,7 @@
 # The figures of 0.2.0
 
+Area: speed. Kind: figures. State: of its time.
+
 The manual gave these until the write path was rebuilt. Release 0.3.0 trailed them by about 4%.
 
 ## Method
@@ -18,8 +20,8 @@ $compare --stores tercet --cases rollout --tercet OLD --bench build/release/terc
   the rest. Compare figures only within a guest.
 - **Noise.** Guest A's host was busy: its vCPUs waited for 1 to 15% of each round. Guest B's waited for 2% of the first round, and at most 0.6% of the others.
 - **Stores.** Each acknowledges a write only after two syncs. Tercet has four write nodes, two merge nodes and four backups. Valkey has six pairs
-  of a primary and a replica, and [an easier mix](../docs/load-generator.md#other-stores): `SET` for `IFNEWER`, `MGET` for meter scans, and no `RANGE`.
-- **Data.** 10 million keys of the [*state* mix](../docs/load-generator.md#data), all loaded first. The operating system's cache has room for every store's files.
+  of a primary and a replica, and [an easier mix](details/load-generator.md#other-stores): `SET` for `IFNEWER`, `MGET` for meter scans, and no `RANGE`.
+- **Data.** 10 million keys of the [*state* mix](details/load-generator.md#data), all loaded first. The operating system's cache has room for every store's files.
 - **Checks.** The generator checks every answer. After each of 0.2.0's closed-loop rollout runs, it also read back every key.
 - **CPU** is that of every server process, with merging, the controller and etcd.
 - **Runs.** A figure is the median of three runs, and then their range. The stores take turns, and a run of a mix follows a warm-up of half its length.
@@ -99,7 +101,7 @@ On an idle third guest, with runs of 3 to 6 s, the gaps are smaller. Plain `SET`
 | Plain `SET`, with small budgets | 4.01 (4.00-4.08) | 3.94 (3.94-3.96) | 166 (164-166) |
 
 Under plain `SET`s, one copy's deep files averaged 1.38 (1.36-1.38) times the live data as compressed, and peaked at 1.43.
-[Memory](../docs/memory.md) gives a node's limit, and [Sizing](../docs/sizing.md#memory-worked-out) works it out for 2 billion keys.
+[Memory](details/memory.md) gives a node's limit, and [Sizing](details/sizing.md#memory-worked-out) works it out for 2 billion keys.
 
 ## Goals
 

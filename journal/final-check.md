@@ -1,5 +1,7 @@
 # The last check of 0.1.0's promises
 
+Area: testing. Kind: check. State: of its time.
+
 A model that had no hand in the code made this check, with a recording client and a checker of its own. **No run on efb2651, or on 01a5d6f
 before it, showed a loss or a wrong answer**, on one machine or on 13. Earlier commits had [one wrong answer and one needless outage](#findings), both fixed.
 One flaw in status is open, and [two runs failed](#two-runs-failed-on-starved-cores) on progress while their cores were starved. The tools share no code with the project, and are kept as a [patch](#repeating-it).

@@ -1,7 +1,9 @@
 # Finding who is behind a load
 
+Area: tools. Kind: decision. State: current.
+
 Sixteen billing scans raised ingest's p99 from 18 to 170 ms, and nothing could say who sent them. Debian's Redis exporter reported 0 keys for a million.
-[The manual](../docs/finding-the-cause.md) says what was built. This page says why.
+[The manual](details/finding-the-cause.md) says what was built. This page says why.
 
 ## Counting every command, and timing few
 

@@ -1,5 +1,7 @@
 # What the fixes after 0.4.0 cost, and what is still unchecked
 
+Area: testing. Kind: check. State: of its time.
+
 ## Speed
 
 The two commits ran alternately on an idle guest with 32 cores of an AMD EPYC. In the first run of 0.4.0 the host was busy.

@@ -1,5 +1,7 @@
 # The first fixes of 0.6.0, and what second tries found in them
 
+Area: testing. Kind: check. State: of its time.
+
 Each change was written by one model, and then tried on real processes by another. The fixes from those tries were read, and in part tried, by a third.
 Every one of the nine tries found a fault, so the second try is worth more than it costs.
 

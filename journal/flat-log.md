@@ -1,5 +1,7 @@
 # Flat rows for the log, and records that go out after their commit
 
+Area: log. Kind: decision. State: current.
+
 **Problem.** With thousands of shards a record holds one or two writes, so whatever is done for a record is done for each write. A record walked the shard's log, follower, reader, leader, two rings, a map
 and a deque, and took up to four allocations. A backup got it before its commit, kept it, and applied it when the next one brought the commit position. By then it was cold.
 

@@ -1,5 +1,7 @@
 # Two billion keys on real machines
 
+Area: speed. Kind: figures. State: of its time.
+
 Both runs were of [unreleased code](after-0.4.0.md), whose patch also holds their summaries. "Landed" below means landed in that code.
 
 ## The question

@@ -1,5 +1,7 @@
 # Formats that can change
 
+Area: storage. Kind: decision. State: current.
+
 ## The problem
 
 Release 0.1.0 wrote a struct as its bare fields, refused extra bytes, and demanded equal versions in the handshake. No struct

@@ -1,5 +1,7 @@
 # Why seven write nodes stop short of 2 million writes a second
 
+Area: speed. Kind: decision. State: current.
+
 **Problem.** With 1,024 shards, seven write nodes, two merge nodes and four backups stuck at 1.5 to 1.7 million writes a second in five runs of six, on 10 of 16 cores. A write cost the write nodes 4.4 to 4.7 µs,
 against 2.6 with three nodes and 64 shards. We guessed that a backlog makes writes dearer.
 

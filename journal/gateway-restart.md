@@ -1,5 +1,7 @@
 # How a gateway restarts, stops and crashes
 
+Area: gateway. Kind: decision. State: current.
+
 ## The problem
 
 A gateway exists so that stock libraries meet neither a redirection nor a closed connection. Its own restart would close every

@@ -1,5 +1,7 @@
 # The gateway's request path
 
+Area: gateway. Kind: decision. State: current.
+
 ## The problem
 
 Eleven wrong answers and four outages had one cause: a stock library met a redirection or a closed connection, and then
@@ -107,7 +109,7 @@ The kernel takes 27% of the gateway's time, and cache misses in the table of lan
 and prefetching, three alternating runs gave 0.85, 0.81 and 0.79 µs, against 0.82, 0.83 and 0.78 without. That change was dropped. Two things are still to try:
 lanes of half the size, and `Runtime::ExpectStream` for shallow pipelines, whose packets are small.
 
-On an idle guest, at `-O2` and with eight write nodes in place of three, a pipelined `SET` cost [1.18 µs](../docs/benchmarks.md#the-gateway), so the goal of 0.8 is missed. More nodes probably mean smaller
+On an idle guest, at `-O2` and with eight write nodes in place of three, a pipelined `SET` cost [1.18 µs](details/benchmarks.md#the-gateway), so the goal of 0.8 is missed. More nodes probably mean smaller
 packets for each; that was not profiled. One run of three reached only 1.38 million a second, at the same CPU for each write, and its cause is not known.
 
 ## A second round on the cost

@@ -1,5 +1,7 @@
 # Handing a top over before a planned move
 
+Area: control. Kind: decision. State: current.
+
 ## The problem
 
 Adding a write node under load stalled reads for seconds. The new owner had to fetch each shard's log, up to 30 s of writes, and replay it, while it also

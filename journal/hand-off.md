@@ -1,5 +1,7 @@
 # Handing runs over, and fencing installs
 
+Area: storage. Kind: decision. State: current.
+
 **Problem.** A run made on a write node must end up on a merge node and its backups, and merge output must replace its
 inputs, with no shared storage. Any party can pause for half a minute and wake believing that it is still in charge. Other
 systems have lost data at just these points:

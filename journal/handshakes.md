@@ -1,5 +1,7 @@
 # TLS handshakes after a node's stall
 
+Area: security. Kind: decision. State: current.
+
 **The problem.** With TLS and 2,400 links to each node, a stall of 2 s filled the node's one core for 10 to 40 s. Gateways closed every link to it and dialled again, and gave up each dial after a second. So the node shook hands with callers who had gone.
 
 The runs below had three gateways of four threads, 200 logins and 1,200 writes a second. The machine had 32 cores and a load of 40 to 110 from other work, so they show only large differences.

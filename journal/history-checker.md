@@ -1,5 +1,7 @@
 # Checking histories: a graph across keys, a search within each
 
+Area: testing. Kind: decision. State: current.
+
 ## The problem
 
 The promises span keys (atomic `MSET`, scans across shards) and include writes whose outcome is unknown. Histories from

@@ -1,5 +1,7 @@
 # Huge commands and pipelines
 
+Area: gateway. Kind: decision. State: current.
+
 ## A command of a million keys
 
 **Problem.** It was legal, and stalled the loop for a second, so its owner was failed over after 400 ms of silence.

@@ -1,8 +1,10 @@
 # Keeping a shard's tags across epochs
 
+Area: scans. Kind: decision. State: current.
+
 ## The problem
 
-Every epoch dropped the shard from the [directory](../docs/scans.md#the-directory), even if only a holder changed. Removing a merge node had 512 shards read whole again, and a `RANGE` on an idle cluster took 184 to 287 ms against 3.
+Every epoch dropped the shard from the [directory](details/scans.md#the-directory), even if only a holder changed. Removing a merge node had 512 shards read whole again, and a `RANGE` on an idle cluster took 184 to 287 ms against 3.
 The stems of a shard that left were never freed, so a rolling restart filled a directory with room for 1.75 times its share, and shards failed to fit 185 times.
 
 Now the same removal lists nothing, and the slowest `RANGE` took 18 ms. The same restart finds room for every shard. Each is one run on a busy machine. A new owner still lists the shard.

@@ -1,5 +1,7 @@
 # What overwrites of large values cost
 
+Area: storage. Kind: decision. State: current.
+
 ## The problem
 
 Nearly all bytes of the *history* mix are blocks of 1 to 64 KiB. In steady overwrites a user byte cost over 5 bytes of disk, and three compressed copies are 1.56.

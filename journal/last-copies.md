@@ -1,5 +1,7 @@
 # When a last copy may go
 
+Area: storage. Kind: decision. State: current.
+
 ## The problem
 
 [D13](bugs/D13-a-short-fault-erased-a-second-zone.md), [D20](bugs/D20-a-full-disk-erased-a-stale-last-tree.md) and [D21](bugs/D21-errors-at-a-start-cost-a-holder-its-tree.md) were each mended by making a deletion wait longer.

@@ -1,5 +1,7 @@
 # Leads on the archive
 
+Area: archive. Kind: check. State: of its time.
+
 Models that tested release 0.4.0 and its fixes left these guesses. This page says what became of each.
 
 | Lead | Outcome |

@@ -1,5 +1,7 @@
 # Leads on time
 
+Area: time. Kind: check. State: of its time.
+
 Models that tested release 0.4.0 left these guesses about clocks, deadlines and stamps. This page says what became of each.
 
 | Lead | Outcome |

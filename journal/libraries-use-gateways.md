@@ -1,5 +1,7 @@
 # Stock libraries go only through gateways
 
+Area: gateway. Kind: decision. State: current.
+
 **The problem.** Ten wrong answers (W9a to W42) and four outages (C1, C2, C13, C30) stayed open for libraries that talk to nodes. Each is a habit of the library, and most pages say why no reply
 of a node can cure it. Nodes meanwhile carried nine quirks of three libraries. Gateways had ended all fourteen, but clusters from before 0.4.0 still had `direct_clients` on, and an ordinary resize was enough.
 

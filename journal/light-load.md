@@ -1,5 +1,7 @@
 # What a light load costs
 
+Area: speed. Kind: decision. State: current.
+
 **Problem.** The default local cluster took 0.8 cores for 10,000 writes a second, and the goal was 0.3. Hardly any of that is work on writes. The processes woke 25,000 times a second, 9,000 of them in the gateway and 8,400 in the two write nodes' loops.
 
 Figures are from clusters that ran side by side on a busy virtual machine, so compare only within a row.

@@ -1,5 +1,7 @@
 # The load generator: checking every answer at full speed
 
+Area: tools. Kind: decision. State: current.
+
 **Problem.** The bench must offer millions of writes a second and still notice one lost write. A recorded history at that
 rate is too large to keep or to search.
 

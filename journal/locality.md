@@ -1,5 +1,7 @@
 # Keeping a node's peers few
 
+Area: control. Kind: decision. State: current.
+
 ## The problem
 
 A new cluster gives each node about 5 peers, and that was the only count ever taken. On 155 real machines some slots stayed slow

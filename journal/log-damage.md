@@ -1,5 +1,7 @@
 # Damage in a running node's log
 
+Area: log. Kind: decision. State: current.
+
 **Problem.** The [independent check](final-check.md#findings) damaged a write node's log. The node fetched the records again, and status was healthy. At its
 next start it met the same bytes and stopped vouching, so one more lost disk left 22 of 64 shards stuck. Nothing read a quiet node's log at all.
 

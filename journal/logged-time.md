@@ -1,5 +1,7 @@
 # Remembering versions, and a time that every copy agrees on
 
+Area: time. Kind: decision. State: replaced in part by measured-time.md.
+
 This page tells how it began. Versions now go by [measured time](measured-time.md), and by the clock described here only until `tercet upgrade`.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Were the loosened tests wrong?
 
+Area: testing. Kind: check. State: of its time.
+
 A fault test may be changed only if it was wrong, and its replacement must be as strict. A model that had written none of these changes read each one,
 and where it could, ran the old form on today's code. "Draws" are values of `TERCET_SEED_SHIFT`. A verdict with no figure rests on reading alone.
 
@@ -135,7 +137,7 @@ A model that had written none of these changes read them, and ran the old forms 
 | `test_thousands_of_shards` | It **now** runs at 5 s and at 250 ms. Each passed 4 of 4, and the largest node took 123 MiB of 148 |
 | `PurgeOfSomeShards.DoesNotCrawlOnAFullDisk` | As strict. Only its setup changed: it takes room away until the disk is full, which it still demands. It passed 30 draws, and failed 10 of 10 with the fix taken out |
 | `Pacing.AHeavyStream...`, with larger memtables | The old test was wrong. It fails 6 of 20 draws, by 7 or 8 flushes where it demands 9. It is about the beat, and nothing promises a flush while memtables are full. The new one has the same bounds, and passed 40 draws |
-| `AStandbyThatLosesThePlace*`, with its timed cut | The old test was wrong. It fails 2 of 20 draws. In the two that we read, some shards had followed one second further, and `promote` said so for their slots. The test demanded one instant, which [a standby does not promise](../docs/restore.md#keep-a-second-site). The cut gives it one, and every assertion stays |
+| `AStandbyThatLosesThePlace*`, with its timed cut | The old test was wrong. It fails 2 of 20 draws. In the two that we read, some shards had followed one second further, and `promote` said so for their slots. The test demanded one instant, which [a standby does not promise](../docs/archive.md#keep-a-second-site). The cut gives it one, and every assertion stays |
 | The seeds' rule on `set-aside/` | The rule from before 977ebce7 was wrong, since even a plain salvage [must set some files aside](bugs/X42-a-plain-salvage-sets-files-aside.md). Today's is still wider than it need be, and stays so. None of 540 runs used it, so it hides nothing that they meet |
 | S4's, with its keys on the write node and the loop's time as its clock | As strict for those keys, with the same limit. It no longer meets keys that were handed off. For those the old form [rightly failed](bugs/S4-one-big-scan-gets-a-node-failed-over.md), and no test shows that |
 | `AMinorityOfClocks.LosesNoKeyToTheMajority*`, with no first `confirm-time` | As strict. The failure that it expected there was [RC4's hang](bugs/RC2-RC4-steps-back-that-raised-no-doubt.md). The step is still unconfirmed when the three restart, and all that it demands of the key is unchanged |

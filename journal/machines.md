@@ -1,5 +1,7 @@
 # Names and machines
 
+Area: control. Kind: decision. State: current.
+
 ## A folder keeps its name
 
 In 0.1.0, a `--name` other than the folder's replaced it and cleared the processes that the folder vouched for. The packaged units

@@ -1,5 +1,7 @@
 # Two logged times: one that is measured, and the time of day
 
+Area: time. Kind: decision. State: current.
+
 [logged-time.md](logged-time.md) explains why forgetting is an event in the log. This page is about which time is logged.
 
 ## The problem

@@ -1,5 +1,7 @@
 # A limit on memory below the defaults
 
+Area: storage. Kind: decision. State: current.
+
 The default budgets come to over 600 MiB. In a control group that allowed 256 MiB, a write node took 447 MiB and said nothing, so the kernel would have killed it at every surge.
 
 | Option | Outcome |

@@ -1,5 +1,7 @@
 # Where a node's memory went
 
+Area: storage. Kind: decision. State: current.
+
 ## The problem
 
 With 128 MiB of memtables and 64 MiB of cache, write nodes reached 323 MiB on *history*, and 332 MiB after reads.

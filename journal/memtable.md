@@ -1,5 +1,7 @@
 # The memtable: hashed and sorted at flush, or ordered
 
+Area: storage. Kind: decision. State: current.
+
 Every write is applied on the owner and on each backup, so the memtable's cost counts three times against a budget of
 about 3 microseconds a write. Scans of one meter are frequent beside the writes, which speaks for an ordered structure.
 

@@ -1,5 +1,7 @@
 # The rename to the field's words
 
+Area: tools. Kind: decision. State: current.
+
 Older pages of this journal use private names that the code no longer has. This page translates them.
 
 Thirty-six type names were defined more than once, "mark" meant six things, and words such as `Keepsake` told a reader

@@ -1,5 +1,7 @@
 # Timing out on no progress
 
+Area: log. Kind: decision. State: current.
+
 **Problem.** A record that took over 2 s to fetch was asked for again for ever: one 64 MiB write at 400 Mbit/s kept a shard down for over three minutes. Each repeat also queued behind
 the last. File chunks (3 s), seals with a long manifest (500 ms) and a large status had the same fault at other sizes.
 

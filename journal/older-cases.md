@@ -1,5 +1,7 @@
 # The cases of earlier releases, run again
 
+Area: testing. Kind: check. State: of its time.
+
 The testers' cases on real processes for bugs fixed up to 0.4.0 ran on a999a71e, each with its trigger and none with its control.
 All 14 scripts of deployment passed. Of 147 other cases, 140 passed, W9a skipped itself because the manual has changed, and 6 failed.
 

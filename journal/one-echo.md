@@ -1,5 +1,7 @@
 # One echo for the reads of all shards
 
+Area: log. Kind: decision. State: current.
+
 **Problem.** Each read needs another member's word that the epoch stands. That was a message and an answer for each shard, to both members, with a posted task at each end. With thousands of shards nearly every read paid for its own.
 
 **Decision.** The owner asks its partner one numbered question in a turn. The echo has the partner's stamp, which rises before any seal. A shard whose last acknowledgement had that stamp was therefore not sealed when the question

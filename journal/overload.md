@@ -1,5 +1,7 @@
 # Overload without collapse
 
+Area: speed. Kind: decision. State: current.
+
 ## The problem
 
 With 4,096 shards, a surge and one kill left a cluster timing out for a minute after the surge had ended, and hardly any request got `-OVERLOADED`.

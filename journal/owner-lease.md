@@ -1,8 +1,10 @@
 # The owners' lease
 
+Area: control. Kind: decision. State: current.
+
 **The problem.** `salvage --accept-loss` could give a shard to new nodes while the old owner ran on beyond a cut, and that owner acknowledged writes that were then
 set aside ([O1](bugs/O1-old-nodes-outranked-a-salvage.md)). We had proved that nothing could fix it. The proof was sound, and rested on our own promise that writes go on without
-controllers for ever. That promise now says 15 minutes. [The manual](../docs/lease.md) has the rules.
+controllers for ever. That promise now says 15 minutes. [The manual](details/lease.md) has the rules.
 
 ## Who renews
 

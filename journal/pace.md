@@ -1,5 +1,7 @@
 # When a shard may change
 
+Area: control. Kind: decision. State: current.
+
 ## The problem
 
 Two measurements, at 240,000 to 375,000 writes/s on three write nodes, showed the controller hurting shards that no fault had
@@ -36,7 +38,7 @@ A shard with a dead member still commits, so it waits for its turn too. The pric
 within 50 ms, stops it until one of the two returns or it is salvaged.
 
 With stand-in nodes and 12 MiB of log a shard, a replacement backup gets its 64 shards at no more than 6 in any 100 ms, within
-4.5 s. [Failover](../docs/failover.md) has the pauses on real processes.
+4.5 s. [Failover](details/failover.md) has the pauses on real processes.
 
 ## What went wrong
 

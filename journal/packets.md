@@ -1,5 +1,7 @@
 # What packets cost in the rollout mix
 
+Area: speed. Kind: decision. State: current.
+
 **Problem.** Reads, scans and lookups are a tenth of the mix's requests, and made [about half of its cost](staged-reads.md#reads-in-the-rollout-mix). We guessed that the cause was frames between nodes and their wake-ups,
 and that sending them at the beat would cure it.
 

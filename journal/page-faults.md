@@ -1,5 +1,7 @@
 # Page faults in the event loop
 
+Area: speed. Kind: decision. State: current.
+
 ## The problem
 
 With no load and no fault, one `SET` of 16 MiB on a fresh cluster of 0.3.0 could get `-UNCERTAIN` and a failover, and the first reads after a load could get both write nodes

@@ -1,8 +1,10 @@
 # Why slots paused
 
+Area: control. Kind: decision. State: current.
+
 **Problem.** A standby's death, and any planned move, must hold a slot's writes for at most 50 ms. On the disk at 375,000 writes/s
 (70% of the peak of seven cores), four trials gave 462 to 761 ms for a killed standby, 172 to 316 ms for a killed owner, and 37 to
-195 ms with no fault at all. [docs/failover.md](../docs/failover.md) has the present figures.
+195 ms with no fault at all. [docs/failover.md](details/failover.md) has the present figures.
 
 **Method.** A [patch](patches/pause-trace.patch) logs on one clock every turn of a loop over 8 ms, with its CPU time, faults and
 context switches, every sync over 10 ms, each step of each epoch change, and each gap that a canary sees. Beside it,
@@ -18,7 +20,7 @@ three syncs, so it only multiplies whatever else is slow. All the gain came from
 
 | Cause | Evidence | Change |
 |---|---|---|
-| One standby took all of a dead owner's shards, and the balancer moved half of them on 100 ms later | Moved shards paused 460 to 950 ms | Two standbys for each owner, and [paced changes](../docs/control.md#pace) |
+| One standby took all of a dead owner's shards, and the balancer moved half of them on 100 ms later | Moved shards paused 460 to 950 ms | Two standbys for each owner, and [paced changes](details/control.md#pace) |
 | A replay applied 3 MiB in a turn, and up to 32 MiB of kept records at its end | Turns of 30 to 50 ms, all CPU, for 3 s | 64 KiB in a turn, beyond what arrives for the shard |
 | A dozen connections each brought 256 KiB of backlog to a turn | The input phase alone took 12 to 30 ms | 32 KiB each |
 | The loop slept inside `pthread_cond_signal`: glibc 2.36 waits there for a worker that was woken earlier and has not run | 662 times in 7 s | A semaphore |

@@ -1,5 +1,7 @@
 # Peer links: who dials, and what counts as silence
 
+Area: log. Kind: decision. State: current.
+
 **Problem.** A failover must begin within a few hundred milliseconds of silence, a busy or briefly paused node must not
 cause one, and an idle node may use 1% of a core.
 

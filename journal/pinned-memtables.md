@@ -1,5 +1,7 @@
 # Backups that outgrew their budgets
 
+Area: storage. Kind: decision. State: current.
+
 The first sections are from the speed work that followed 0.2.0, which was [set aside](patches/after-0.2.0-speed-work.patch). The last tells of its port.
 
 ## The problem

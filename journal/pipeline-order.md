@@ -1,5 +1,7 @@
 # Ordering a connection's commands
 
+Area: gateway. Kind: decision. State: current.
+
 **Problem.** Commands on one connection must take effect in order for each slot, but writes take milliseconds and reads
 take a separate path through the node. Meter traffic is pipelined and mixes both, over many slots.
 

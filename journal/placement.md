@@ -1,5 +1,7 @@
 # Placing shards
 
+Area: control. Kind: decision. State: current.
+
 ## The problem
 
 Each shard needs an owner, two more votes, a merger and backups, under rules about machines. Each role must stay even

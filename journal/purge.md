@@ -1,5 +1,7 @@
 # Purge
 
+Area: security. Kind: decision. State: current.
+
 ## The problem
 
 A tester deleted a value and found it on disk in six places 13 minutes later. Merges run only when they free enough, log segments and spare files are reused without being cleared,

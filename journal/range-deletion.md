@@ -1,5 +1,7 @@
 # Deleting a range
 
+Area: storage. Kind: decision. State: current.
+
 **Problem.** To drop a meter's old readings, a client had to read every row and send its keys back, and a write that came between
 the two steps was missed. `DELPREFIX` and `DELRANGE` do it in one atomic step inside a tag.
 

@@ -1,5 +1,7 @@
 # What is left in the cost of reads
 
+Area: speed. Kind: decision. State: current.
+
 **Problem.** Reads, scans and lookups were said to be half of the rollout mix's CPU, and three goals waited on them: twice Valkey with five reads for each write, twice Valkey with no pipelining, and 0.3 cores under a light load.
 
 **Result.** Meter scans cost 14 to 22% less. The other steps are each worth about 1%. **None of those goals is nearer in any way that we could measure.**

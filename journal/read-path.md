@@ -1,5 +1,7 @@
 # The read path
 
+Area: speed. Kind: decision. State: current.
+
 ## The problem
 
 The goal for point reads and meter scans is twice Kvrocks for each core-second. The first figures were 76,000 hot, 47,000

@@ -1,5 +1,7 @@
 # When the next node may be stopped
 
+Area: control. Kind: decision. State: current.
+
 ## The problem
 
 A node's `/health` gave 200 as soon as it had a map, 0.3 s after a start on an empty disk. A rolling replacement that waited for it lost the deep files of all 8 shards, in 3 of 3 runs ([OU5](bugs/OU5-a-rolling-replacement-lost-every-shard.md)).

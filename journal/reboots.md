@@ -1,5 +1,7 @@
 # Waiting for a backup that reboots
 
+Area: control. Kind: decision. State: current.
+
 ## The problem
 
 A backup that was down for 20 s lost its shards. A server takes minutes to reboot, so every reboot began a copy of all that it held, which is a terabyte at the size that we plan for.

@@ -1,5 +1,7 @@
 # Holders rebuild value files
 
+Area: storage. Kind: decision. State: current.
+
 ## The problem
 
 A large value crossed the network six times: to the standby and two backups, then to the merge node, and from there to both backups again. A reclaim sent the survivors once more.

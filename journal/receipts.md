@@ -1,8 +1,10 @@
 # Giving every write its true reply
 
+Area: gateway. Kind: decision. State: current.
+
 ## The problem
 
-A write that was under way when its owner died got `-UNCERTAIN`, so every failover gave errors to every busy client. [The manual](../docs/receipts.md) has the design that removes them. This page has the reasons.
+A write that was under way when its owner died got `-UNCERTAIN`, so every failover gave errors to every busy client. [The manual](details/receipts.md) has the design that removes them. This page has the reasons.
 The hard case is 4,096 shards and 1,000 gateways, where a record holds about one write and each has another sender.
 
 ## What to log

@@ -1,5 +1,7 @@
 # Failover, moves and restarts with a thousand shards
 
+Area: control. Kind: decision. State: current.
+
 ## The problem
 
 A deployment should not have to choose its number of shards, so the default had to rise from 64 to 1,024. But at 80% of its capacity, a cluster of 1,024 shards that lost an owner

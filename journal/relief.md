@@ -1,5 +1,7 @@
 # Relieving a slow node only for harm
 
+Area: control. Kind: decision. State: current.
+
 ## The problem
 
 On 27 noisy machines, release 0.5.0 collapsed three times in eight minutes with no node failing. Each collapse began as a write node lost shards for being

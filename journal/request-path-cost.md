@@ -1,5 +1,7 @@
 # What a write costs on its owner, and what was tried
 
+Area: speed. Kind: decision. State: current.
+
 ## Method
 
 The machine was busy (load 40 to 90 on 32 virtual cores), and the same build gave from 110,000 to 270,000 writes for each core-second

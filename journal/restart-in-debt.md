@@ -1,5 +1,7 @@
 # Restarting in debt
 
+Area: log. Kind: decision. State: current.
+
 ## The problem
 
 A restart discarded every top, so each owner and each backup replayed its whole debt on its one loop. That took 11 to 19 s for 2 GB, and the

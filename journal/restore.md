@@ -1,9 +1,11 @@
 # A restore is a hand-off, and a standby goes by its logged time
 
+Area: archive. Kind: decision. State: current.
+
 ## The problem
 
 The [archive](archive.md) could only be exported and imported. That moves about 200,000 rows a second through JSON and the whole write path, and a cluster that is half filled looks like a whole one.
-The goals were 70% of a plain copy's speed, any number of shards, and a second site from the same parts. [The manual](../docs/restore.md) says how it works. The options that lost were reasoned about, and not built.
+The goals were 70% of a plain copy's speed, any number of shards, and a second site from the same parts. [The manual](../docs/archive.md) says how it works. The options that lost were reasoned about, and not built.
 
 ## How the data gets in
 

@@ -1,5 +1,7 @@
 # A review of 0.2.0
 
+Area: testing. Kind: check. State: of its time.
+
 **Problem.** Much of `src/` changed at once between 0.1.0 (cff0c24) and 0.2.0, and each change was tested mostly by itself. A language model
 that had written none of it read the changes for lost writes, wrong answers, crashes and hangs, above all where two of them meet. No person took part.
 It read five areas: ceilings and `Peek`, saved tops, the directory and dead ranges, the shorter epoch change, and cold reads. It did not

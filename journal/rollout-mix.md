@@ -1,5 +1,7 @@
 # The rollout mix in the load generator
 
+Area: tools. Kind: decision. State: current.
+
 ## The problem
 
 Release 0.1.0 was timed on closed-loop plain `SET`s, with one backup copy and nobody reading: 245,000 writes per core-second. Its user

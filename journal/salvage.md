@@ -1,5 +1,7 @@
 # A salvage that loses nothing unasked
 
+Area: log. Kind: decision. State: current.
+
 **Problem.** `tercet salvage` freed every stuck shard and warned afterwards. Status showed the first five stuck shards, which all lost nothing, and hid six that did.
 125 of 400 keys went, and the stopped machines then came back whole and deleted their copies.
 

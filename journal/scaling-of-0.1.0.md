@@ -1,6 +1,8 @@
 # Release 0.1.0 against its goals of scale
 
-[The manual](../docs/scaling.md) has the main runs, and describes the machines.
+Area: speed. Kind: figures. State: of its time.
+
+[The manual](details/scaling.md) has the main runs, and describes the machines.
 
 ## Goals
 
@@ -64,11 +66,11 @@ and a takeover took 2.9 to 3.3 s. The leader used 33 to 38% of a core, and **53 
 
 With 50 of 1,000 machines lost at once, 19 shards lost two of their three log members. They refused until the machines
 returned, status named the nodes that each waited for, and all other shards served. The cluster was healthy 15 s later, and no answer was wrong.
-These runs name no zones, and are from before copies were [spread](../docs/control.md#placement), which gives a node up to four more peers on average.
+These runs name no zones, and are from before copies were [spread](details/control.md#placement), which gives a node up to four more peers on average.
 
 ## Debt
 
-The manual has [the method](../docs/resizing.md#method) of this run and the next.
+The manual has [the method](details/resizing.md#method) of this run and the next.
 
 | | Goal | Measured |
 |---|---|---|

@@ -1,5 +1,7 @@
 # What grew with the cluster
 
+Area: speed. Kind: decision. State: current.
+
 The plan was the simulator at 1,000 machines, then 300 processes, then 12, 50, 200 and 1,000 real machines. Four requests
 for about 12 machines were refused over 50 minutes, so most of the work was done on one busy machine. Then 12 could be
 had, and 155 of the 200 asked for, with time for one run of each kind and none to tune. A second round had 12, 42, 168 and 786,

@@ -1,5 +1,7 @@
 # Scans across shards: the cut, the directory and the roll call
 
+Area: scans. Kind: decision. State: current.
+
 **Problem.** With 55 scans across shards a second, a cluster that took 2 million writes a second took 1.48 million, at a p99 of 3.4 s. With 4,096
 shards it took 200,000 of 600,000. There were four causes:
 

@@ -1,5 +1,7 @@
 # Scans yield to writes
 
+Area: scans. Kind: decision. State: current.
+
 **Problem.** Sixteen billing connections raised the p99 of writes from 18 to 170 ms. The goal is a rise of a half at most, with default settings.
 
 **Result.** Each turn of the loop has a short slice of scans, which get all the time that writes leave. **The goal is not shown to be met**, and for pages across shards and exports it is probably missed.

@@ -1,5 +1,7 @@
 # The sender's fence
 
+Area: gateway. Kind: decision. State: narrowed by fence-by-key.md.
+
 This page describes 0.5.0. Since 0.6.0 a fence [covers only keys](fence-by-key.md).
 
 **Problem.** Libraries send writes again after a timeout or a lost connection, and some go on with half of a transaction. Release 0.4.0 knew a repeat by its first 2 KiB.

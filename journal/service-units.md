@@ -1,5 +1,7 @@
 # The port is the unit's instance
 
+Area: tools. Kind: decision. State: current.
+
 A big machine runs several nodes, and 1,000 machines should not need 4,000 settings files.
 
 | Option | Outcome |

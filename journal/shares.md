@@ -1,5 +1,7 @@
 # Shares that follow capacity
 
+Area: control. Kind: decision. State: current.
+
 ## The problem
 
 A full merge or backup disk kept its shards for ever, and an added node took shards from the healthy one. Three things combined: the

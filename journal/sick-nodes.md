@@ -1,5 +1,7 @@
 # Taking duties from a node that is alive
 
+Area: control. Kind: decision. State: replaced in part by relief.md.
+
 The rule for slow nodes that this entry describes has since been [replaced](relief.md).
 
 ## The problem

@@ -1,5 +1,7 @@
 # What the simulator found
 
+Area: testing. Kind: check. State: of its time.
+
 Bugs in the product that simulated runs exposed. A seed replays only on its own commit, so each is kept as a script.
 
 At 8052c6f, seeds 100,001 to 200,000 had no loss and no wrong answer. One did not recover, and is listed below. With its

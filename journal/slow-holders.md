@@ -1,5 +1,7 @@
 # Slow holders, and what owners made of them
 
+Area: storage. Kind: decision. State: current.
+
 With 2 billion keys at 2 million writes/s, heavy merges made the holders' machines slow, and the cluster never recovered. This entry is about the owners' part in that.
 Their counters for the whole run, at b330123, in which they took 648 million writes:
 

@@ -1,5 +1,7 @@
 # Small hand-offs
 
+Area: storage. Kind: decision. State: current.
+
 ## The problem
 
 With 4,096 shards a hand-off carries about 200 KB. It still costs each of three holders a file, its syncs and a saved manifest, and the workers took several times what they do with 64 shards.

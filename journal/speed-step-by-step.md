@@ -1,5 +1,7 @@
 # What the steps of the new write path gained, on an idle machine
 
+Area: speed. Kind: figures. State: of its time.
+
 The pages of the single steps have figures from a busy machine. These runs had an idle guest to themselves, and the builds took turns. Each row adds to the one above it.
 
 `benchmarks/compare.py --scale 0.2 --cases rollout --seconds 16`, with four write nodes, two merge nodes and four backups:
@@ -28,7 +30,7 @@ In those runs the old code also paid off 1.5 to 2.4 GiB of the load's debt, and 
 
 ## Other loads
 
-With three write nodes and 5 million keys, a61714d gave these. [The manual](../docs/benchmarks.md) has the new code's runs, which took turns with them.
+With three write nodes and 5 million keys, a61714d gave these. [The manual](details/benchmarks.md) has the new code's runs, which took turns with them.
 
 | Load | Thousand per core-second | Write p99, ms |
 |---|---|---|
@@ -52,7 +54,7 @@ These runs took turns on idle guests, with 10 million keys and 3, 1 and 2 nodes 
 | The same at 600,000 a second | e7e6a294 | 92\*, 89\*, 96 (56, 36, 19) | 107\*, 109, 108 (23, 19, 22) |
 | 2 million a second offered to 7, 2 and 4 nodes with 1,024 shards: millions served | bcbab0d6 | 1.68, 1.57, 1.59 | 2.00 (47), 1.54, 1.50 |
 
-So direct clients gained about 8%. Through a gateway the tuning about paid for [receipts](../docs/receipts.md): 88e1510b made 159, 171 and 163, as before. Whether it lost something against e7e6a294, or only met another guest, is not known.
+So direct clients gained about 8%. Through a gateway the tuning about paid for [receipts](details/receipts.md): 88e1510b made 159, 171 and 163, as before. Whether it lost something against e7e6a294, or only met another guest, is not known.
 
 One program with switches, of a state between those, ran the direct load three times with each:
 

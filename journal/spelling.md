@@ -1,5 +1,7 @@
 # Text as its author saw it
 
+Area: tools. Kind: decision. State: current.
+
 `zone = "hall-a "` [was a second zone](bugs/I2-a-stray-space-made-a-zone.md). Trimming that one flag would have left no-break and zero-width spaces, a carriage return from a Windows file, curly quotes from a chat,
 `o` with a combining diaeresis beside `ö`, and `Hall-A`. The same characters reach machines, node names, addresses, secrets and passwords.
 

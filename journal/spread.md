@@ -1,5 +1,7 @@
 # Spreading the copies of a lost holder
 
+Area: control. Kind: decision. State: current.
+
 ## The problem
 
 On the [rings](placement.md) a backup had all its shards in common with two others. Its files came back at the rate of two links, in a fleet of any size. And one run on real machines filled a backup at only 20 MiB/s.

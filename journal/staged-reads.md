@@ -1,5 +1,7 @@
 # Reads in stages
 
+Area: speed. Kind: decision. State: current.
+
 ## The problem
 
 A hot `GET` cost 2.2 to 2.6 µs over all roles, where a prototype with the same sockets took 0.65. With five reads for each write, Tercet was behind Valkey for each core.

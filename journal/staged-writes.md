@@ -1,5 +1,7 @@
 # Staged writes
 
+Area: speed. Kind: decision. State: current.
+
 A write of the rollout mix took 2.4 to 2.7 µs of an owner's loop, and a throwaway prototype did most of the same work in 1.0.
 All figures here are from a busy virtual machine. Two runs in a row of nearly the same program gave 1.05 and 1.88 µs. So we ran old and new side by side on the
 same cores, each as one write node, two backups and a merge node. Two copies of one server then differed by 3%, and closed loops by up to 10%.

@@ -1,5 +1,7 @@
 # Eight standbys for each owner
 
+Area: control. Kind: decision. State: current.
+
 ## The problem
 
 An owner's shards had two standbys, so each heir gained 50% in a cluster of any size. A cluster at two thirds of its capacity could not carry one loss, and the balancer then moved most of those shards again.

@@ -1,5 +1,7 @@
 # One move of the files, and three tables
 
+Area: tools. Kind: decision. State: current.
+
 ## The problem
 
 Expiry, `WATCH`, more commands and the archive were about to be added, and each would have crossed the same code. A new command touched four files and several switches, a kind of log record about eleven files,

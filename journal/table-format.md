@@ -1,5 +1,7 @@
 # The table format
 
+Area: storage. Kind: decision. State: current.
+
 ## The problem
 
 The goal is about 3 microseconds of CPU for each small write, over all roles. Each write is flushed on the owner and on

@@ -1,5 +1,7 @@
 # A take-over's proof, and the rest of the log
 
+Area: archive. Kind: decision. State: current.
+
 ## The problem
 
 Release 0.5.0 opened a standby after ten seconds of silence. A source that could not read the place went on taking writes ([KN2](bugs/KN2-two-sites-took-writes.md)), and a cut uplink is an ordinary fault.

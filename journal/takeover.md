@@ -1,5 +1,7 @@
 # A new leader among 4,000 nodes
 
+Area: control. Kind: decision. State: current.
+
 ## The problem
 
 `benchmarks/controller_load.sh` gave takeovers of 3.2 to 6.5 s, against a goal of 5. A status request held the leader for up to

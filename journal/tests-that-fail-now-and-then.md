@@ -1,5 +1,7 @@
 # Tests that fail now and then
 
+Area: testing. Kind: check. State: of its time.
+
 ## The problem
 
 A scripted test is exact, but any change to the code redraws its random numbers. So a test that passes on most draws breaks work that has nothing to do with it. Worse, its one draw may hide a bug, or make the test prove nothing.
@@ -30,7 +32,7 @@ Each mended test then passed 100 shifts or more, except `LeaseUnderFaults`, whic
 | `LeaseUnderFaults.*` | 1 of 200, and later 1 of 400 | The old owner served after a salvage that had freed nothing, as the shard waited for an epoch to open. The command says so and exits with 1, but the test took any report for a success. | It goes by the exit code, and orders the salvage again. Tracing this also showed a bug, [F2](bugs/F2-a-salvage-that-came-too-early-exited-with-0.md). |
 
 **The tests of marks read an old value in place of an acknowledged write.** In each, one copy of the write went back to before it, and the other did too or was destroyed or absent, within a millisecond of the reply.
-That is the [stated limit](../docs/log.md#going-on-without-a-member) of marks, for which no write waits. The tests had claimed more than the system promises. With marks that leave only periodically, the three mended tests that use images fail on 5 of 5 shifts.
+That is the [stated limit](details/log.md#going-on-without-a-member) of marks, for which no write waits. The tests had claimed more than the system promises. With marks that leave only periodically, the three mended tests that use images fail on 5 of 5 shifts.
 
 Release 0.4.0 went on by itself after 45 s in those scripts, and lost the write. Since the fix of KN1 the shard waits, unless `trust_disks` is set.
 
@@ -110,7 +112,7 @@ At bcb0746b `RaggedStop` fails under 3 of 60 shifts, each time in one of its 16 
 The absent node was the owner of a late epoch, presumably one that had begun during the stop. One member had restarted with its log intact, but no party or holder that answered had a mark of it.
 Marks go through the owner, and most of that epoch's holders were already down, or going.
 
-[The manual](../docs/log.md#going-on-without-a-member) says that such a shard waits, even with `trust_disks`, since nothing tells that member's disk from an old image. Status names the absent node and a plain salvage. So nothing is lost, and the test demands more than is promised.
+[The manual](details/log.md#going-on-without-a-member) says that such a shard waits, even with `trust_disks`, since nothing tells that member's disk from an old image. Status names the absent node and a plain salvage. So nothing is lost, and the test demands more than is promised.
 It is **unchanged,** and about one redraw in twenty will fail it in that way. An excuse for epochs that began during the stop would excuse just what it tests, and going on without a mark would be a guess.
 
 ## How the failures that 0.4.0 left are settled

@@ -1,5 +1,7 @@
 # The log's third member
 
+Area: log. Kind: decision. State: current.
+
 A shard's log has three members, so that it commits with any one down. The owner and another write node are two.
 
 | Option | For | Against |

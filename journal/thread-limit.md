@@ -1,5 +1,7 @@
 # A limit on threads
 
+Area: tools. Kind: decision. State: current.
+
 Workers started when first needed, and a thread that could not start threw. So a limit on tasks that was reached while a cluster idled
 stopped its nodes at the first load. With `ulimit -u` lowered under five running nodes, both write nodes exited with "Resource temporarily unavailable".
 

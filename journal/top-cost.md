@@ -1,5 +1,7 @@
 # What the top costs on the rollout mix
 
+Area: speed. Kind: decision. State: current.
+
 Every write passes through three tops: the owner's and two backups'. Its floor in each is one copy, one cache miss for an index and a
 share of one sort, about 150 ns, and no disk bytes, since the log already has it. A profile of release 0.1.0's top under the mix gave
 about 900 ns on a backup. Nearly all of its files reached the disk, too.

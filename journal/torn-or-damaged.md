@@ -1,5 +1,7 @@
 # A torn end of the log, or a damaged one
 
+Area: log. Kind: decision. State: current.
+
 **Problem.** Two members acknowledged a write while the third was down. One lost power, and a bit flipped in its last chunk; the other's disk was wiped. The old
 value came back and status was healthy. A chunk had one checksum, and a bad last chunk had to count as torn, or every power cut would have needed an operator.
 `LastCopyOfAWrite` replays that.

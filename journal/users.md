@@ -1,5 +1,7 @@
 # Users
 
+Area: security. Kind: decision. State: current.
+
 ## The problem
 
 There were two shared passwords. Ingest could delete everything, billing could read everything, and whoever ran `tercet status` held the secret that may do

@@ -1,5 +1,7 @@
 # What `tercet verify` must ask
 
+Area: storage. Kind: decision. State: current.
+
 ## The problem
 
 The runbook replaces a disk once status says `Healthy` and `verify` has passed. Four bugs' pages ended with something that neither could see.

@@ -1,5 +1,7 @@
 # Deciding `IFNEWER` without reading
 
+Area: storage. Kind: decision. State: current.
+
 ## The problem
 
 `IFNEWER` is 60% of the rollout mix, and each one looked its key up. With tables out of memory that is one disk read for each

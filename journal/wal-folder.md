@@ -1,5 +1,7 @@
 # A device for the log
 
+Area: log. Kind: decision. State: current.
+
 **Problem.** A device has one queue, so a sync waits for all that is ahead of it. A probe's sync of 64 KiB took at most 14 ms alone, 431 ms behind 768 MB of write-back, and 148 ms behind the removal of that file.
 Every write waits for two such syncs. One could mount a device at `log/`, but the node then watched the wrong device's room, kept its reserve there, and could not set a segment aside. A start without the mount counted as damage.
 

@@ -1,5 +1,7 @@
 # SCAN while shards move
 
+Area: scans. Kind: decision. State: current.
+
 **Problem.** A node's `SCAN` listed the shards that it owned at the time of each call. A shard that moved from a node that the client
 had yet to finish to one that it had finished, or did not know, was listed by neither. An export with `SCAN` and `GET` causes
 such moves itself: its reads make one shard hot, and the balancer moves the others away. On a calm cluster it missed 609,965 of

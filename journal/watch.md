@@ -1,5 +1,7 @@
 # WATCH through a gateway, and through failovers
 
+Area: gateway. Kind: decision. State: current.
+
 **Problem.** `MULTI` goes on after a `SET` whose condition fails. A rollout tracker that was built on Tercet guarded its
 transaction in that way, and put all of its 300 meters in two states. Every library has a loop around `WATCH` for this.
 

@@ -1,5 +1,7 @@
 # What clients see of the gateway
 
+Area: gateway. Kind: decision. State: current.
+
 **Problem.** Thirteen open bugs had one cause: a stock library met a redirection or a closed connection. The gateway removes both, but only if every library accepts it with default options.
 So it must answer whatever they ask while connecting, and offer the commands that cover all keys.
 

@@ -1,5 +1,7 @@
 # What the seeds miss
 
+Area: testing. Kind: check. State: of its time.
+
 Seeds do not reach these counters. Other tests do.
 
 | Counters | Why no seed does | Reached by |

@@ -1,5 +1,7 @@
 # Status names why it is not healthy
 
+Area: control. Kind: decision. State: current.
+
 On a busy machine, `make run` ended with `NOT HEALTHY` while every shard served and was fully copied, and no line said why.
 
 `healthy` was one long condition, and the words came from other code. Several of its terms had no words at all: a node on probation after it was found down twice, a node whose

@@ -1,5 +1,7 @@
 # What is left in the cost and the tail of a write
 
+Area: speed. Kind: decision. State: current.
+
 **Problem.** On an idle machine a write of the rollout mix cost 4.4 µs over all roles, and three times Valkey's rate needs 3.6. The closed loop made a million writes a second, at a p99 of 29 to 58 ms.
 
 **Result.** The changes took about 0.2 µs out of the profiles. Seven larger ideas gained nothing that we could show. **These steps alone reach neither goal, and the tail is as it was.**

@@ -1,5 +1,7 @@
 # The write path: batching, and what the profiles showed
 
+Area: speed. Kind: decision. State: current.
+
 The first complete cluster took 994,000 small writes a second at 180,000 for each core-second (two nodes of each role, one
 backup copy, closed loop, one run on a busy machine). Its profile was flat: no symbol above 7.4%. Event loops had 48% of the
 samples, flushes and small merges 30%, heavy merges 10%, the log thread 7% and copies 6%.

@@ -1,5 +1,7 @@
 # Zones
 
+Area: control. Kind: decision. State: current.
+
 ## The problem
 
 Losing one rack of three stopped 28% of the shards: copies were kept apart by machine only, so some logs had two members in the rack.

@@ -1,5 +1,5 @@
 /*
- * A standby follows its source's archive, and takes over. See docs/restore.md. Safety only.
+ * A standby follows its source's archive, and takes over. See docs/archive.md. Safety only.
  * Each -DNO_... flag takes one rule out, and must produce a counterexample; `models/check` runs them all.
  *
  * PARTS: {STEPS,LEASE,REST}

@@ -1,5 +1,5 @@
 # Prometheus alert rules. Scrape every node, controller and gateway, with one job for each cluster.
-# The runbook says more about each alert.
+# The manual's page on monitoring says more about each alert.
 groups:
   - name: tercet
     rules:

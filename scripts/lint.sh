@@ -8,6 +8,8 @@ files() { git ls-files -z --cached --others --exclude-standard -- "$@"; }
 
 failed=0
 scripts/check_layers.py || failed=1
+scripts/check_links.py || failed=1
+scripts/index_journal.py --check || failed=1
 files '*.cc' '*.h' | xargs -0 clang-format-16 --dry-run --Werror || failed=1
 files '*.sh' .ci/run packaging/debian tests/ops/programs | xargs -0 shellcheck || failed=1
 files '*.py' | xargs -0 flake8 --max-line-length=120 || failed=1

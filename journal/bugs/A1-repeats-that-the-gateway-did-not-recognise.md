@@ -1,5 +1,7 @@
 # A1. Repeats that the gateway did not recognise
 
+Area: gateway. Kind: bug. State: fixed in part.
+
 **Found by** a model that tested the fix of [W41](W41-a-default-timeout-repeated-a-pipeline.md), before its release. The first two cases came from reading, and the third from 120 clients that timed out and sent their pipelines again through four outages.
 
 | Case | How it showed | Cause |

@@ -1,5 +1,7 @@
 # Addresses that nobody else could use went unexplained
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a review of 0.4.0 against how real machines are set up. **Fixed.**
 
 | How it showed | Cause | Fix |

@@ -1,5 +1,7 @@
 # AR1. After a leap of the clock, a past second gave a later state
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model that read the archive's code before its release, and then shown in the simulator. In each case the export ended with no error.
 
 | Case | What `export --from --at` gave | Cause |

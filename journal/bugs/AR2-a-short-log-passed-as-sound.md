@@ -1,5 +1,7 @@
 # AR2. An archive with a short log passed as sound, and could not be read at all
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model that read the archive's code before its release.
 
 The end of a chain was looked for only from its last base on. If the log ended before that base, as in a copy of the folder that was cut short, the chain had no end and so no seconds.

@@ -1,5 +1,7 @@
 # AR3. Retention deleted the present after the clocks were set back
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model that read the archive's code before its release, and then shown in the simulator.
 
 Retention read no clock, but it went by the order of names, and those held times. When the clocks were set back by more than the archive's age, the newest objects passed for the oldest.

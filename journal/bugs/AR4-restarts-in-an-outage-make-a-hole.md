@@ -1,5 +1,7 @@
 # AR4: Restarts during an outage of the place made a hole
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** the model that built the archive, which listed it as a limit.
 
 ## How it showed

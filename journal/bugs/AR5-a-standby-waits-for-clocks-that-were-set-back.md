@@ -1,5 +1,7 @@
 # AR5: A standby waited for clocks that were set back
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** the model that built standbys, which listed it as a limit.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # AR6: The first writes after a start counted toward an earlier second
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a seed of `ArchiveSeeds`, when another fix redrew it. **Fixed.**
 
 **How it showed.** After a power cut of the whole cluster, a second had a write that was sent 1.13 s after it. The promise is 2 s, but the seeds demand one.

@@ -1,5 +1,7 @@
 # BH1. A busy heir was made to start its takeover again
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model that ran the simulator's tests under many seed shifts. No answer was wrong.
 
 **How it showed.** `BusyHeir.ReplaysThoughItsTurnsAreLong` failed under about one shift in a hundred. Eight seconds after the owner's death, the heir had replayed 16 to 19 of 400 records.

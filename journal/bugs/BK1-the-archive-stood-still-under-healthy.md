@@ -1,5 +1,7 @@
 # BK1: The archive stood still while status called it current
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, on real processes.
 
 ## How it showed

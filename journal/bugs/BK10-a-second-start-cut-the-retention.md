@@ -1,5 +1,7 @@
 # A second `archive start` cut the retention to a day
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model that tested 0.4.0. **Fixed.**
 
 **How it showed.** An archive kept 30 days. The operator ran `start` again to change only `--base-every`, and the archive then kept 24 h, with no word of it.

@@ -1,5 +1,7 @@
 # BK2: `snapshot create` gave a snapshot that could not be read
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, on real processes.
 
 ## How it showed

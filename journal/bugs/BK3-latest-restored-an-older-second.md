@@ -1,5 +1,7 @@
 # BK3: `restore --at latest` finished an older second
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, on real processes.
 
 ## How it showed

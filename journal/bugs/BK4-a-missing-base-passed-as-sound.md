@@ -1,5 +1,7 @@
 # BK4: A missing base passed as sound
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, on real processes.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # BK5: A rolling restart made a hole in an archive in S3
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, on real processes.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # BK6: The archive joined two histories
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, on real processes.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # An import from Redis moved deadlines
 
+Area: tools. Kind: bug. State: fixed.
+
 **Found by** a model that tested 0.4.0. **Fixed.**
 
 **How it showed.** The cluster stalled for 8 s during `tercet import --redis`. The import succeeded, and hundreds of keys expired 8 s late.

@@ -1,5 +1,7 @@
 # An import dropped rows, and reported none
 
+Area: tools. Kind: bug. State: fixed.
+
 **Found by** a model that tested 0.4.0. Another showed the fourth cause below, as TO8. **Fixed.**
 
 **How it showed.** Imports succeeded with "Rows skipped: 0", and lacked 1 of 3 rows of CSV, and 114 of 1,000 rows of a damaged export.

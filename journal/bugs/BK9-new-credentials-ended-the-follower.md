@@ -1,5 +1,7 @@
 # BK9: Rewriting the credentials ended the follower
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, on real processes. The other faults here were found by reading the code against the specifications of HTTP and S3.
 
 ## How it showed

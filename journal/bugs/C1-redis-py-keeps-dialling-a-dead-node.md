@@ -1,5 +1,7 @@
 # C1. redis-py keeps dialling a dead node
 
+Area: gateway. Kind: bug. State: fixed in part.
+
 **Ended by the [gateway](../what-clients-see-of-the-gateway.md),** and tested there in `tests/clients/gateway/test_libraries.py`. Since 0.6.0 [nodes refuse 7.4](../libraries-use-gateways.md). What this page calls open holds only for 4.3.4, which gives no name, where `direct_clients` is set.
 
 **Found by** a model testing stock clients.

@@ -1,5 +1,7 @@
 # C10. Stock clients never left an owner that was cut off and replaced
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model testing the clients. For ioredis it came with the fix of [W9b](W9b-one-shard-made-redis-py-repeat-a-pipeline.md); node-redis and the pipelines of redis-py did it in 0.2.0 too.
 
 **How it showed.** A write node was cut from the cluster, but not from its clients. Its shards failed over, and the clients failed every command for them for as long as the cut lasted.

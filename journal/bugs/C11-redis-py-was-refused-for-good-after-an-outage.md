@@ -1,5 +1,7 @@
 # C11. After one outage, redis-py got `-CLUSTERDOWN` for good
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model testing the fixes of the clients' bugs. It came with the fix of [W12](W12-a-fence-was-closed-inside-a-pipeline.md), and was never released.
 
 **How it showed.** A program set one key to 3,000 bytes five times a second. After an outage of 8 s, every call still failed 40 s later, while a new connection could write.

@@ -1,5 +1,7 @@
 # C12. Two write nodes that were cut off sent a client to and fro for good
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model testing the fixes of the clients' bugs. It came with the fix of [C10](C10-clients-never-left-a-cut-off-owner.md), and was never released.
 
 **How it showed.** Two of five write nodes were cut from the cluster, but not from the clients. 30 s after the failover, the asyncio client of redis-py still failed calls with "TTL exhausted".

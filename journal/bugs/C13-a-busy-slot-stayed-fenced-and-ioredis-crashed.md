@@ -1,5 +1,7 @@
 # C13. A busy slot stayed fenced after a resize, and a later kill crashed a program that used ioredis
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Ended by the [gateway](../what-clients-see-of-the-gateway.md),** and tested there in `tests/clients/gateway/test_libraries.py`. Since 0.6.0 [nodes refuse this library](../libraries-use-gateways.md), and the allowances and tests below are gone.
 
 **Found by** a model testing the fixes of the clients' bugs. It came with the fix of [W1](W1-a-pause-lifted-the-fence.md), and was never released.

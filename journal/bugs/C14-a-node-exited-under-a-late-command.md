@@ -1,5 +1,7 @@
 # C14. A node that stopped in order cut off a command that came as it closed its log
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** the simulator's rolling upgrade, in seed 4, after other changes had shifted its timing.
 
 **How it showed.** A scan on a backup ended with a reset connection, where a rolling restart should give only redirections.

@@ -1,5 +1,7 @@
 # C20. After a slot had come back, redis-py's asyncio client failed its calls for good
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model testing the clients. It came with the fix of [W15](W15-the-asyncio-client-closes-its-own-connections.md), and was never released.
 
 **How it showed.** A write node was added and removed. A client with two pooled connections, which made one call at a time, then failed half of its calls to each returned slot with "TTL exhausted".

@@ -1,5 +1,7 @@
 # C21. A Node.js program that was busy for 2 s lost its connection after a resize
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model testing the clients. It came with the fix of [W1](W1-a-pause-lifted-the-fence.md), and was never released.
 
 **How it showed.** A program used slots that had returned, and then held its event loop for 2.2 s. ioredis had 80 unhandled rejections, and reordered 3 of 5 pipelines. node-redis failed all its writes.

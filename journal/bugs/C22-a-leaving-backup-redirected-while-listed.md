@@ -1,5 +1,7 @@
 # C22. A backup that stopped in order failed redis-py's reads
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model testing the clients. Release 0.2.0 does the same.
 
 **How it showed.** In 4 of 6 stops of the backup that was listed first, `get` raised "TTL exhausted".

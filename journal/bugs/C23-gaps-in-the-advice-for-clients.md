@@ -1,5 +1,7 @@
 # C23. Clients that were set up as the manual said could hang, or fail for good
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model testing the clients. These are the libraries' own habits, so the manual changed and the server did not.
 
 | What showed | Cause | The manual now says |

@@ -1,5 +1,7 @@
 # C24. After an outage, a redis-py whose calls were large was refused for good
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model that tried to break the fix of [W21](W21-a-cut-off-node-closed-inside-a-pipeline.md), which caused it. It was never released.
 
 **How it showed.** The holders were paused for 15 s. A redis-py that made a call every 0.3 s then went on getting `-CLUSTERDOWN`, 40 s after new connections could write. Its calls were a `SET` of 9 MB, a transaction of 90 values

@@ -1,5 +1,7 @@
 # C25. After an outage, one connection of redis-py's asyncio client was refused for good
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model reading the fence.
 
 **How it showed.** The client had two pooled connections, and one met an outage. Each pipeline had a 3 kB `SET` to the refused slot and one to another slot. They still got `-CLUSTERDOWN` 40 s after the outage had ended.

@@ -1,5 +1,7 @@
 # C3. A resting node-redis client gets errors when a node is stopped in order
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model testing stock clients.
 
 **How it showed** in 0.2.0. Forty senders wrote every 3 s, and a write node got SIGTERM in between. Then 20 writes

@@ -1,5 +1,7 @@
 # C31. One ignored `-ASK` left a connection with `-MOVED` to a removed node, for good
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model testing the clients. It came with the fix of [W14](W14-a-void-ask-returned-behind-a-later-one.md), and was never released.
 
 **How it showed.** A client got two `-ASK`s for a slot and answered one. The slot left and returned again, and the owner then redirected it to the node that had been removed, for as long as the connection lasted.

@@ -1,5 +1,7 @@
 # C32. Pipelined scans each waited their own 6 s if a failing read stood between them
 
+Area: scans. Kind: bug. State: fixed.
+
 **Found by** a model testing the clients. The fix of [R31](R31-pipelined-scans-wait-in-turn.md) was too narrow.
 
 **How it showed.** An owner and the only controller were down. A backup got four scans across shards, each followed by a `GET` of a slot of that owner. Each scan waited out its own deadline.

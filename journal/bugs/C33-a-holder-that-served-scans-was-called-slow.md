@@ -1,5 +1,7 @@
 # C33. A holder that served one hot shard's scans was taken to be short of CPU
 
+Area: scans. Kind: bug. State: fixed.
+
 No answer was wrong, and no request was refused.
 
 **Found by** a model that tried to break the fix of [S20](S20-large-requests-passed-for-a-shortage-of-cpu.md).

@@ -1,5 +1,7 @@
 # C4. `EXEC x` left the transaction open
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model comparing replies with Valkey's.
 
 **How it showed.** After `MULTI`, `SET` and `EXEC x`, every later command got `QUEUED` and was never applied.

@@ -1,5 +1,7 @@
 # C40. One ignored `-ASK` made a busy slot stall for 1 s in every 2, for good
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model testing the clients. It came with the fixes of [C8](C8-a-busy-slot-got-its-connection-closed.md) and [C13](C13-a-busy-slot-stayed-fenced-and-ioredis-crashed.md), and was never released.
 
 **How it showed.** After a resize, one `execAsPipeline()` of node-redis got `-ASK`. Plain writes to that slot went on, 20 a second. A minute later one in every 2 s still took 1 s, and `execAsPipeline()` still failed.

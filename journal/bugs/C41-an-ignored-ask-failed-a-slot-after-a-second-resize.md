@@ -1,5 +1,7 @@
 # C41. After a second resize, every command of a slot failed for up to 30 s
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model testing the clients. It came with the fix of [W32](W32-a-busy-program-was-closed-after-a-resize.md), and was never released.
 
 **How it showed.** One `execAsPipeline()` of node-redis got `-ASK`, and the slot left and returned again. Every plain write to it then failed with "Too many Cluster redirections", 801 times in 25 s.

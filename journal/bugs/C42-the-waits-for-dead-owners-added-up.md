@@ -1,5 +1,7 @@
 # C42. ioredis waited 3 s for each dead owner in turn
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model testing the clients. It came with the fix of [W30](W30-ioredis-scatters-a-pipeline-in-a-failover.md), and was never released.
 
 **How it showed.** Three of nine write nodes died while the controller was away. Writes to healthy owners took 9 s.

@@ -1,5 +1,7 @@
 # C5. Reads and writes passed each other behind a refusal
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model testing the clients.
 
 **How it showed.** In an outage of 2 s, `GET k`, `DEL k` got `-CLUSTERDOWN` and `1`. redis-py repeated both and returned `[None, 0]`, so the value was deleted unseen.

@@ -1,5 +1,7 @@
 # C6. Busy node-redis clients get errors from an orderly stop and from `remove`
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model testing the clients.
 
 **How it showed** in 0.2.0. Ten clients with 20 senders each sent an `INCR` every 20 to 60 ms. One SIGTERM of a write

@@ -1,5 +1,7 @@
 # C7. When the node itself ends a connection, redis-py applies an answered write again
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model testing the clients.
 
 **How it showed** in 0.2.0. With no fault, a pipeline of one `INCR` and 220 pairs of a `GET` and a `SET` of 1 MiB

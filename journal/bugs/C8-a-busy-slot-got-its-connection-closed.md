@@ -1,5 +1,7 @@
 # C8. A busy slot that came back got its connection closed
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model testing the clients. It came with the fix of [W1](W1-a-pause-lifted-the-fence.md), and was never released.
 
 **How it showed.** A client 2 ms away sent 4,000 writes a second to four slots, while a write node was added and removed. node-redis failed up to 400 writes. A program that used ioredis crashed, as that library has no

@@ -1,5 +1,7 @@
 # C9. After an outage, a client that filled its link was refused for good
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model testing the clients. It came with the fix of [W1](W1-a-pause-lifted-the-fence.md), and was never released.
 
 **How it showed.** After an outage of 6 s, node-redis went on getting 1,400 `-CLUSTERDOWN` a second from a healthy cluster, over a link of 100 Mbit/s that it filled.

@@ -1,5 +1,7 @@
 # CM1. One small transaction stopped every write node in turn
 
+Area: speed. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. 12,000 `INCRBYFLOAT`s on `1e4900`, in one transaction of 0.5 MB, got all three write nodes found down.
 
 **Cause.** Each step parses and prints 4,900 digits, which takes 0.5 ms or more. Every bound counted bytes. The gateway then carried the transaction to each successor.

@@ -1,5 +1,7 @@
 # CM2. A gateway let other machines in as a `nopass` user
 
+Area: security. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. Nodes listened on loopback with a `nopass` user, and a gateway on every address. From afar, `AUTH admin ""` passed.
 
 **Cause.** Nodes allow `nopass` by their own address. The gateway asked only whether the default user needs a password.

@@ -1,5 +1,7 @@
 # CM3. A slip in the users file put a valid password in logs and on `/health`
 
+Area: security. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. An operator wrote `-PASSWORD` to take a password away. The file was refused, so the password stayed valid, and the complaint quoted it.
 
 **Cause.** The errors for an unknown command or category quoted the word. `/health` showed every trouble's text to anyone.

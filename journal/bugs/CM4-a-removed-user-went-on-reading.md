@@ -1,5 +1,7 @@
 # CM4. A removed user went on reading new values
 
+Area: security. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. A user with a scan rate had a pipeline of scans waiting at a node. 25 s after its removal they still showed new values.
 
 **Cause.** A command is judged when it is taken, and nothing bounded its wait. The same held for writes behind the scans, and, when rights were only narrowed, through a gateway too.

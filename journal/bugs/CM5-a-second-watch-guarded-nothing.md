@@ -1,5 +1,7 @@
 # CM5. A second `WATCH` guarded nothing
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. **Fixed.**
 
 **How it showed.** At a node, two pipelined `WATCH` of one key got `-MOVED` and `OK`, and `EXEC` overwrote a newer value.

@@ -1,5 +1,7 @@
 # CM6. An export broke RESP3
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. **Fixed.**
 
 **How it showed.** Through a gateway, `EXPORTFROM` gave redis-py RESP2's nil after `HELLO 3`.

@@ -1,5 +1,7 @@
 # CM7. Wrong passwords at a gateway shut out the right ones
 
+Area: security. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. While 400 connections guessed passwords, half of the right logins got `-OVERLOADED`, and an established client's writes waited over 3 s.
 
 **Cause.** Each unchecked password took one of a thread's 256 logins, and dialled a node at once, with a TLS handshake.

@@ -1,5 +1,7 @@
 # CM8. One `CONFIG GET` stalled a gateway, or felled a node
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. 131,000 patterns, from a user with no keys, held the loop for 3 s.
 
 **Cause.** Each pattern was matched with each setting's name, in one turn.

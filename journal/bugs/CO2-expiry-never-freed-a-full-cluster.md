@@ -1,5 +1,7 @@
 # CO2. A full cluster refused writes after all its keys had expired
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. A burst of expiring keys was larger than the merge node's room. 100 s after `DBSIZE` gave 0, every write was still refused.
 
 **Cause.** Merges drop what has expired by the manifest's time, which only a hand-off raises. Each hand-off waited for room, and was made smaller only for deletions. Our test filled the disk steadily, so its offers were small.

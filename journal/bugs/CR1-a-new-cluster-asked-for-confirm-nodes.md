@@ -1,5 +1,7 @@
 # CR1. A new cluster asked for `confirm-nodes`
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a run of `tercet local up` on a very busy machine. It was seen once. A seed of the simulator then showed the same, with a power cut 95 ms after the creation.
 
 **Cause.** The leader wrote the new cluster to etcd, and made its keepsake only after the answer. If its term ended in between, the next one found a cluster that no controller remembered, and [rightly waited](KN4-a-blank-control-plane-guessed.md).

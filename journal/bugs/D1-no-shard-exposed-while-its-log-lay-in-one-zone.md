@@ -1,5 +1,7 @@
 # D1. No shard counted as `zone_exposed` while its log still lay in one zone
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model testing for lost data.
 
 **How it showed.** A cluster in one zone, with 200 MB of log, got nodes in two more. Within two seconds `zone_exposed` was 0. The first zone was then destroyed, and all 4,000 keys were unreadable.

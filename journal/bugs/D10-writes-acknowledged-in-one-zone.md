@@ -1,5 +1,7 @@
 # D10. With one of two zones cut off, writes were acknowledged in one zone
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model testing for lost data.
 
 **How it showed.** One of two zones was cut off. Half the shards stopped, and the others acknowledged 100 writes. The remaining zone was then destroyed, and those keys read old after a salvage.

@@ -1,5 +1,7 @@
 # D11. When every node died at once, old images lost writes with no refusal
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model that tried to break the fix of [D8](D8-an-old-image-and-a-lost-disk.md).
 
 **How it showed.** Every node was killed, the controller was restarted 40 s later, and the nodes came back on old images. All shards served old values. With one node left up, or the same leader, they refused.

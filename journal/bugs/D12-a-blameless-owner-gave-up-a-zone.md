@@ -1,5 +1,7 @@
 # D12. A blameless owner stayed, though its shards lost their second zone by it
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model that tried to break the fix of R27, which caused it.
 
 **How it showed.** One link broke, between an owner and a backup that had frozen within the last minute. The owner kept its shards and dropped the backup. With two zones, new files then lay in one, and its loss took 251 of 1,000 keys. With one

@@ -1,5 +1,7 @@
 # D13. A fault of seconds erased the second zone's only copy of the deep files
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** a model testing the operator's tools, while it tried to break the fix of [D12](D12-a-blameless-owner-gave-up-a-zone.md). Release 0.2.0 has it too.
 
 **How it showed.** The second of two zones had one holder. Its link to the merger broke for 8 s, or another program filled its disk for as long. The running backup then deleted its files,

@@ -1,5 +1,7 @@
 # D2. Status was `Healthy` while a holder was down, so replacing disks in turn lost everything
 
+Area: control. Kind: bug. State: fixed.
+
 This file also has the design that [D1](D1-no-shard-exposed-while-its-log-lay-in-one-zone.md), [O3](O3-healthy-with-no-holder-up.md),
 [O4](O4-stuck-shards-counted-as-serving.md), [Y3](Y3-an-empty-backup-counted-as-a-copy.md) and [K12](K12-single-copy-fell-to-zero.md) share.
 

@@ -1,5 +1,7 @@
 # D20. A disk that was full for 5 s erased the second zone's only tree, if its holder was catching up
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** a model that tried to break the fix of [D13](D13-a-short-fault-erased-a-second-zone.md).
 
 **How it showed.** The only holder of the second zone returned after 15 s, and was copying what merges had made meanwhile. Another program kept its disk full for 5 s, and it deleted every deep file.

@@ -1,5 +1,7 @@
 # D21. Errors that passed during a start made a holder delete its last whole tree
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** a model that tried to break the fixes of D13 and X23.
 
 **How it showed.** The second zone's only holder had missed some merges. At its start, opens under `deep/` or reads under `manifests/` failed for 300 ms. It then deleted all its sound files, long before it had the new ones.

@@ -1,5 +1,7 @@
 # D3. The scrub of deep files read the page cache, and not the disk
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** a model testing for lost data.
 
 **How it showed.** A backup's folder lay on a loop device, and one byte of each deep file was changed in the backing file. Six rounds of the scrub passed 64 files and repaired none.

@@ -1,5 +1,7 @@
 # D30. A former holder that returned was released, though it had its zone's only copy
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** a model that tried to break the fix of [O60](O60-a-former-holder-deleted-the-last-copy.md). The fault is older than that fix.
 
 **How it showed.** The second zone's only holder was replaced while it was down. Its successor later lost its disk, and was copying anew when the old one was started. That one got half of the shards back, and

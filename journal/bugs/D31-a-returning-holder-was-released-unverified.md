@@ -1,5 +1,7 @@
 # D31. A former holder that returned was released with no verification, and deleted the only sound copy
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** a model that tried to break the fix of [O60](O60-a-former-holder-deleted-the-last-copy.md). It takes damage to the same file on every present holder, which is more than the promises cover.
 
 **How it showed.** A backup was replaced while it was down. Bytes then changed in the files of both present holders, and nothing read them. The backup returned and deleted its sound files, and the next reads left two shards of four stuck.

@@ -1,5 +1,7 @@
 # D4. Deep files that were removed under a running node were never missed
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** a model testing for lost data.
 
 **How it showed.** A backup's deep files were unlinked. Six scrub rounds later status said `Healthy`, with an empty folder. After a restart of the backup and the loss of the merge node's disk,

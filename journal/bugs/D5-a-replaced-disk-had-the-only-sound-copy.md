@@ -1,5 +1,7 @@
 # D5. Replacing a disk by the runbook could give up the only sound copy
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model testing for lost data.
 
 **How it showed.** A byte of each of the only backup's deep files had rotted. Status said `Healthy`, so the merge node's disk was replaced, and all 400 keys were refused.

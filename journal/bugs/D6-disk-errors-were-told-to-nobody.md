@@ -1,5 +1,7 @@
 # D6. Failed syncs of incoming files were told to nobody
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** a model testing for lost data. R22 and the half of H15 that concerns inodes have the same cause.
 
 **How it showed.** Every sync of a file that arrived at the only backup failed, 56 times in 15 s. Its log stayed empty, `/health` was ok, and status said `Healthy`.

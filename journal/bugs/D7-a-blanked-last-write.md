@@ -1,5 +1,7 @@
 # D7. A blanked last write and a lost disk brought an old value back
 
+Area: log. Kind: bug. State: fixed in part.
+
 **Found by** a model testing for lost data.
 
 **How it showed.** Two members acknowledged a `SET` while the third stalled, and all three were killed. One returned empty. On the other, one sector of that write read as zeros.

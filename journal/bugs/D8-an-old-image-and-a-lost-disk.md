@@ -1,5 +1,7 @@
 # D8. An old image and a lost disk brought old values back
 
+Area: log. Kind: bug. State: fixed in part.
+
 **Found by** a model testing for lost data.
 
 **How it showed.** 200 keys were overwritten while the third member stalled, and all three members were killed. The owner returned empty, and the standby on an earlier snapshot.

@@ -1,5 +1,7 @@
 # D9. After a plain salvage over an old image, the last copy was deleted
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model testing for lost data.
 
 **How it showed.** A standby returned on an old image while the owner stayed away. `tercet salvage` said "Nothing is given up", and 200 keys read old. The owner returned, set nothing aside, and reused the segments that held the only copy.

@@ -1,5 +1,7 @@
 # E1. One wrong wall clock ended an owner's lease
 
+Area: time. Kind: bug. State: fixed in part.
+
 **What happened.** With no controller, an owner whose wall clock jumped 16 minutes ahead refused reads and writes at once. We promise 15 minutes of service,
 and that wrong clocks on up to half of the machines change nothing. With a controller, the jump could still refuse requests until the next report. No data was lost.
 

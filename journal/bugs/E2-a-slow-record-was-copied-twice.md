@@ -1,5 +1,7 @@
 # E2. A record that took long to copy was copied again
 
+Area: speed. Kind: bug. State: fixed.
+
 **What happened.** After a power cut, only the owner had a record that took 40 s over a thin link. The shard should have served after those 40 s, and took 80.
 `SlowTransfers.ARecordThatOnlyItsOwnerHas...` failed in 2 of 400 timings. No data was lost.
 

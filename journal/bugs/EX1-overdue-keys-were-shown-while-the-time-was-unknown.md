@@ -1,5 +1,7 @@
 # Overdue keys were shown, and could be revived, while the time was unknown
 
+Area: time. Kind: bug. State: fixed.
+
 **Found by** the sweep, in about one seed of 400, before any release. **Fixed.**
 
 **How it showed.** In seed 783 all six machines lost power, and few were up together afterwards. A scan showed values 17 and 22 s after their deadlines.

@@ -1,5 +1,7 @@
 # An owner that had been paused set deadlines in the past
 
+Area: time. Kind: bug. State: fixed.
+
 **Found by** a model that read the clock's code, before any release. **Fixed**, in two steps.
 
 **How it showed.** A write node was paused for ten minutes, and its boot clock stood still, as a virtual machine's may. Of the next 300 writes with five minutes to live,

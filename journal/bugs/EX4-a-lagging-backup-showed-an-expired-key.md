@@ -1,5 +1,7 @@
 # A lagging backup showed a key that had expired
 
+Area: time. Kind: bug. State: fixed.
+
 **Found by** the sweep, in one seed of 3,800, before any release. **Fixed.**
 
 **How it showed.** One scan found a key expired. A scan on a backup then showed its value, beside a write that was sent after the first scan had ended.

@@ -1,5 +1,7 @@
 # F1. A folder that is far from the leader never gets to claim its name
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** running the scripted tests on [shifted seeds](../tests-that-fail-now-and-then.md). Nothing was lost.
 
 **How it shows.** Two processes run under one name. The later one should be stopped as a twin, or [get the name back](I3-an-empty-node-took-a-name.md) if its folder has the data.

@@ -1,5 +1,7 @@
 # F2. A salvage that came too early exited with 0
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model that traced a [rare failure](../tests-that-fail-now-and-then.md) of `LeaseUnderFaults`. That failure was the test's fault, and this bug lay next to it.
 
 **How it showed.** In the simulator, a shard was stuck, and its old owner served beyond a cut. The controllers restarted, and we asked for a salvage every millisecond. In one draw of six, for about two seconds,

@@ -1,5 +1,7 @@
 # FA1: Two standbys of one source both opened
 
+Area: archive. Kind: bug. State: fixed in part.
+
 **Found by** a model acting as tester, on real processes, in the fix of KN2.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # FA2, FA4: Promotions with no proof, or with a fence that nobody read
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, on real processes, in the fixes of RV3 and KN2.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # FA9: Two backups stood in for each other, and `demote` waited
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, on real processes, in the fixes of TO3 and BK2.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # FC1, FC2, FC4, FC6, FC7. Gaps in the first fix of the cluster's clock
 
+Area: time. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester of [that fix](HW7-HW2-HW12-V13-a-time-in-doubt-was-believed.md), before any release. Each lost 200 of 200 keys. **Fixed.**
 
 | Id | How it showed | Cause | Fix |

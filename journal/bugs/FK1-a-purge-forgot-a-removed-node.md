@@ -1,5 +1,7 @@
 # FK1. After a loss of etcd, a purge no longer named a node that was removed with its data
 
+Area: security. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, as it tried to break the fix of [PU2](PU2-a-drained-node-kept-erased-data.md).
 
 **How it showed.** A write node died and was removed. The cluster later restarted on an empty etcd. A purge said that no node was known to have been removed with data, while that node's log had every deleted value.

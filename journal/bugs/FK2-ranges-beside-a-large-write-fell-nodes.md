@@ -1,5 +1,7 @@
 # Many ranges beside a large write in them get nodes found down (FK2, FK3)
 
+Area: scans. Kind: bug. State: fixed.
+
 **Found by** a model that tried to break the fixes of [TC3](TC3-pipelined-deletions-felled-every-write-node.md) and [TC4](TC4-pipelined-scans-felled-every-write-node.md). **Fixed.** Every command was answered rightly.
 
 **How it shows.** Eight clients pipeline 64 `DELPREFIX` or `PREFIX` each, while another writes 60,000 keys under that prefix with one `MSET` a second. On a very busy machine, write nodes were found down in 6 of 6 runs.

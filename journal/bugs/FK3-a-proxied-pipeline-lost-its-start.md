@@ -1,5 +1,7 @@
 # FK3. A pipeline from afar or through a proxy lost its start
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** the model that wrote [the fence by key](../fence-by-key.md), and shown by another. **Fixed** before any release had it.
 
 **How it showed.** Through HAProxy, redis-py wrote a pipeline in pieces, timed out and sent it again. All 6 counters counted twice.

@@ -1,5 +1,7 @@
 # FK4. Withheld log was set aside needlessly, and kept disks full
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester of the fix of [OP6](OP6-a-copy-lost-writes-that-an-image-had.md), which caused it. No release has it.
 
 **How it showed.** Both holders of a shard's older files were away for a minute, while others took its hand-offs. The write nodes' disks filled, and up to 180 MiB of each stayed in `set-aside/` after the holders had returned.

@@ -1,5 +1,7 @@
 # A missed start lost the load generator's state
 
+Area: testing. Kind: bug. State: fixed.
+
 **Found in** the rehearsal of [the fleet's run](../fleet.md), where it cost the preload. **Fixed.**
 
 **Cause.** `tercet bench` removes its state file before it writes, and saves it afterwards. When `--start-at` had passed, it ended in between.

@@ -1,5 +1,7 @@
 # GA1. A check-and-set loop added twice
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. **Fixed.**
 
 **How it showed.** redis-py timed out on an `EXEC` that took 6 s, ran its function again, and one call that adds 5 left 10.

@@ -1,5 +1,7 @@
 # GA2. Only the unanswered part was repeated
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. **Fixed.**
 
 **How it showed.** ioredis with a timeout sent three `INCR` in a slow failover, and the third counted twice.

@@ -1,5 +1,7 @@
 # GA3. A long pipeline lost its start
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. **Fixed.**
 
 **How it showed.** Of 5,000 `INCR` that a busy program sent in pieces, thousands counted twice.

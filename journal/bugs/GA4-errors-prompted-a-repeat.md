@@ -1,5 +1,7 @@
 # GA4. Errors prompted a repeat
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. **Fixed.**
 
 **How it showed.** Default redis-py applied one `INCR` four times when its pipeline also got `-LOADING`. Another tester got the same from the `-CLUSTERDOWN` of `TTL` (TL13), and from one node's `-WRONGPASS` (TL2).

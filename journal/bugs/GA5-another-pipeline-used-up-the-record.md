@@ -1,5 +1,7 @@
 # GA5. Another pipeline used up the record
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. **Fixed.**
 
 **How it showed.** Two pipelines began with the same 3 KiB. The innocent one got `-UNCERTAIN`, and the true repeat ran.

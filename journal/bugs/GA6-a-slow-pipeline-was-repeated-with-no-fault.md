@@ -1,5 +1,7 @@
 # GA6. A slow pipeline was repeated with no fault
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. **Fixed.**
 
 **How it showed.** A client that limits a whole pipeline to 3 s made 4,065 `INCR` count 5,985.

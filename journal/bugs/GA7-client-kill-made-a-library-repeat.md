@@ -1,5 +1,7 @@
 # GA7. `CLIENT KILL` made a library repeat
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. **Fixed.**
 
 **How it showed.** Default redis-py was killed in a pipeline of 200,000 `INCR`, and left 208,536.

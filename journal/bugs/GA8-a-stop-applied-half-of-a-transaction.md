@@ -1,5 +1,7 @@
 # GA8. A stop applied half of a transaction
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. **Fixed.**
 
 **How it showed.** ioredis had sent `MULTI` and one write when the gateway was restarted. Its second write ran alone.

@@ -1,5 +1,7 @@
 # GA9. A heartbeat let a stop drop a watch
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. **Fixed.**
 
 **How it showed.** ioredis watched a key and sent `PING` through a restart. Its `EXEC` then overwrote another client's value.

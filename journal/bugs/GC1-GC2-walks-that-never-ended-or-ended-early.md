@@ -1,5 +1,7 @@
 # GC1 and GC2. Walks that never ended, or ended early
 
+Area: scans. Kind: bug. State: fixed.
+
 **Found by** a model that tested the gateway's `SCAN`, before its release. Nodes had both as well.
 
 **GC1.** 5,000 walks took turns, a page each. After 40 rounds none had finished a shard of 200 keys: each had got the first 20 keys 40 times. The table held 4,096 cursors, so every walk lost its cursor before its next page,

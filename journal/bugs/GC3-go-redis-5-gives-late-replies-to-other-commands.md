@@ -1,5 +1,7 @@
 # GC3. go-redis 5 gave a pipeline's late replies to other commands
 
+Area: gateway. Kind: bug. State: fixed in part.
+
 **Found by** the test of all libraries through kills and a freeze, on a busy machine. **Fixed,** but for the pipelines named below.
 
 **How it showed.** In a failover that took 5 s, a `GET` of go-redis 5 returned the value of another key.

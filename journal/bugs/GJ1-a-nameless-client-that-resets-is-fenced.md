@@ -1,5 +1,7 @@
 # GJ1. A nameless client that reads its replies and resets is fenced
 
+Area: gateway. Kind: bug. State: fixed in part.
+
 **Found by** a model reading the fix of [JL1](JL1-JL3-JL11-replies-were-taken-for-read.md), whose cost it is. **Open:** no rule can be right in both cases.
 
 **How it shows.** A client with `SO_LINGER` at zero reads the reply to `INCR n`, and closes at once. Its next write to that slot gets `-UNCERTAIN`. Jedis before 5 closes so, as we recall; it was not run.

@@ -1,5 +1,7 @@
 # GJ2. A reply from a receipt made a stale backup pass for fresh
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model reading the code, and then shown in the simulator. **Fixed.**
 
 **How it showed.** A client with `READONLY LOCAL` lost the reply to a write. The shard failed over, and took a newer write through another gateway. The first gateway then asked the deposed owner, which still had the receipt.

@@ -1,5 +1,7 @@
 # GJ3. A child that inherited a socket passed for its sender
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model reading the code, and then shown on real processes. **Fixed.**
 
 **How it showed.** A program started another just after it had connected, and that inherited the socket. When the first later hung up with a reply unread, its repeat ran.

@@ -1,5 +1,7 @@
 # GJ4. A watched transaction with a large reply aborted needlessly
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model reading the code, and then shown in the simulator. **Fixed.**
 
 **How it showed.** `EXEC` gave nil though nobody had written its key.

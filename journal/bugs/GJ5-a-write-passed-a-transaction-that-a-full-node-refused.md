@@ -1,5 +1,7 @@
 # GJ5. A write passed a transaction that a full node had refused
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model, as a lead, and reproduced in the simulator. **Fixed.**
 
 **How it showed.** A node had memory for a transaction's text, but not for its steps. The client got a bare `-EXECABORT`, and the `INCR` behind it was applied.

@@ -1,5 +1,7 @@
 # GK3: A snapshot after a purge waited for a backup of release 0.4.0
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, in the fix of [TO4](TO4-a-snapshot-after-a-purge-keeps-erased-values.md). **Fixed.**
 
 **How it showed.** During an upgrade, `snapshot create` after a purge waited for up to `--base-every`.

@@ -1,5 +1,7 @@
 # GL2. Each salvage that accepted a loss copied the log in `set-aside/` again
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester of the fix of [OP6](OP6-a-copy-lost-writes-that-an-image-had.md), which caused it. No release has it.
 
 **How it showed.** A node's `set-aside/` held 25, 51 and 76 MiB after three salvages. Nothing was lost.

@@ -1,5 +1,7 @@
 # GM1. After a crash, the late rest of a `MULTI` ran alone
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model reading the code, and then shown on real processes. **Fixed.**
 
 **How it showed.** ioredis, with `multi({pipeline: false})`, queued a `DECRBY`, and the gateway was killed and started. The program's `INCRBY` came 14 s later on the new connection, and was applied alone.

@@ -1,5 +1,7 @@
 # GM2. The paced scans of closed connections still ran
 
+Area: scans. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, as a lead: an export gave up after earlier clients of its user had left. **Fixed.**
 
 **How it showed.** A user with a rate of 100 kB a second pipelined 100 scans of 10 kB through a gateway, and closed the connection. That user's next scan waited 9.5 s. The export itself was not run again.

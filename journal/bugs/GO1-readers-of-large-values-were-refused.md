@@ -1,5 +1,7 @@
 # GO1. A healthy cluster refused readers of large values, and their neighbours
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model that read the gateway's bounds before its release, and then tried them on real processes with default settings.
 
 | Load, for 6 s | Got `-OVERLOADED` before | After |

@@ -1,5 +1,7 @@
 # GO2, GO3, GO4. Three gaps in a gateway's order
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model that read the gateway before its release. Each has a test in `tests/whole/gateway_waits_test.cc` that failed before the fix.
 
 | Id | How it showed | Cause | Fix |

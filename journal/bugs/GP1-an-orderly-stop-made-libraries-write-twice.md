@@ -1,5 +1,7 @@
 # GP1. An orderly stop of a gateway made libraries write twice
 
+Area: gateway. Kind: bug. State: fixed in part.
+
 **Found by** a model that read the code of the stop, before any release had it. **Fixed.**
 
 **How it showed.** With default options, 15 stops and starts made redis-py 7.4 count 102 increments twice, and ioredis 10, with no error. The Python

@@ -1,5 +1,7 @@
 # GP2. One gateway served two clusters
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model that read the code of the links, before any release had it. **Fixed.**
 
 **How it showed.** One address of `--cluster` belonged to another cluster, as happens when a node is removed and its address is reused. Connections to the same gateway

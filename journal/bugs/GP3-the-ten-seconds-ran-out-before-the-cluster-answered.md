@@ -1,5 +1,7 @@
 # GP3. The ten seconds after a crash ran out before the cluster answered
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model that read the code of the start, before any release had it. **Fixed.**
 
 **How it showed.** A gateway crashed, and its next process could not reach the cluster for ten seconds. An increment that a client had sent at once was then applied, and not refused.

@@ -1,5 +1,7 @@
 # GP4. A pool repeats a write at a gateway's other process
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model that read the code of the restart. **Fixed.**
 
 **How it showed.** Clients use TLS, so after a restart the old process goes on serving its connections, and a pool has some to each process. One of the two crashes. A library that

@@ -1,5 +1,7 @@
 # GR5. A move to a `--wal-dir` that was too small cut the log short
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. Three nodes moved 24 MB of log to devices of 20 MiB. Each move succeeded, and no shard served again.
 
 **Cause.** `std::filesystem::copy_file` reported success for a copy that had run out of room. The move then removed the original.

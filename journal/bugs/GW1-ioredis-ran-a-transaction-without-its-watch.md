@@ -1,5 +1,7 @@
 # GW1. ioredis ran a transaction without its watch
 
+Area: gateway. Kind: bug. State: fixed in part.
+
 **Found by** reading the library, and then by a test. **Fixed** where a gateway causes it.
 
 **How it shows.** A program sends `WATCH` and `GET`, and its connection ends while it thinks. ioredis reconnects without telling the caller, and sends `MULTI` on the new connection, where nothing is watched.

@@ -1,5 +1,7 @@
 # H1. Abandoned epoch proposals piled up until the cluster collapsed
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model testing for outages in the log.
 
 **How it showed.** While 1,024 shards waited for a late node, another restarted 60 times. Once all were back nothing served, and memory passed 6 GiB. At 16,384 shards, one plain restart usually ended likewise.
@@ -8,7 +10,7 @@
 
 **Fix.** Three parts.
 
-- An owner drops the proposals that are [proven abandoned](../../docs/log.md#epochs), and its seals tell the parties to forget them.
+- An owner drops the proposals that are [proven abandoned](../details/log.md#epochs), and its seals tell the parties to forget them.
 - An owner has at most 512 changes under way (`Window`).
 - While a shard can only wait for a member that is down, restarts of another back off like any other repeated fault.
 

@@ -1,5 +1,7 @@
 # H10. Spare log segments kept a full disk full
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model testing the log and the control plane.
 
 **How it showed** in 0.2.0. While the merge node was away, log filled a write node's disk of 320 MiB. Everything was

@@ -1,5 +1,7 @@
 # H11. An old stall made a later move refuse writes
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model testing for outages in the log.
 
 **How it showed.** Commits stalled for some seconds, and resumed in the same epoch. When a node was added later, four of eight writes got `-CLUSTERDOWN` within 10 ms, where they should have waited out the move.

@@ -1,5 +1,7 @@
 # H12. Memory grows without bound behind a hung disk
 
+Area: speed. Kind: bug. State: fixed.
+
 **Found by** a model testing the log and the control plane.
 
 **How it showed** in 0.2.0. A backup whose file writes hung grew to 2.8 GiB with 2.8 GiB of writes, at

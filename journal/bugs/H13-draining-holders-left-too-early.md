@@ -1,5 +1,7 @@
 # H13. Replacing all of a shard's holders stopped its writes and its reads
 
+Area: control. Kind: bug. State: fixed.
+
 Found by a model testing the tree of files.
 
 **How it showed.** A merge node and a backup were added, and the old two removed. While the copies ran, debt never drained, writes got `-OVERLOADED`,

@@ -1,5 +1,7 @@
 # H14. A merge disk that debt had filled was never freed by deleting keys
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** a model testing the deep levels.
 
 **How it showed** in 0.2.0. 400 MB were written while the only merge node, with 256 MiB, was stopped. It was started,
@@ -8,7 +10,7 @@ and most keys were deleted. After 40 s writes were still refused, and nothing ha
 **Cause.** Every offer was admitted, and all were pulled side by side until the disk was at its last tenth. None was whole, so none
 could be installed, merged or dropped. The deletions waited on the write nodes, behind those offers.
 
-**Fix.** The design is in [docs/deep.md](../../docs/deep.md#room-on-the-disk). Booking alone would have passed the case as it was found, with its
+**Fix.** The design is in [docs/deep.md](../details/deep.md#room-on-the-disk). Booking alone would have passed the case as it was found, with its
 eight shards. Each further part is for a way in which the same disk could still stick:
 
 | Part | Without it |

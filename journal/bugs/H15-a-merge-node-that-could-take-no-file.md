@@ -1,5 +1,7 @@
 # H15. A merge node that could take no file kept its shards for ever
 
+Area: storage. Kind: bug. State: fixed in part.
+
 **Found by** a model testing outages of the tree.
 
 **How it showed.** One of two merge nodes ran out of inodes, or got no packet over 1,500 bytes. After 55 s writes still got `-OVERLOADED` while the other was idle, and status said `Healthy`.

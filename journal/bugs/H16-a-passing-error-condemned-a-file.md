@@ -1,5 +1,7 @@
 # H16. A passing read error marked a sound file damaged for good
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** a model testing outages of the tree.
 
 **How it showed.** All holders' disks gave EIO for the time of one `GET`, which tried each of them and so marked every copy. After 30 s of sound disks, 52 of 200 reads still got `-CLUSTERDOWN`, and status offered a salvage that would drop a sound run.

@@ -1,5 +1,7 @@
 # H17. A read at a backup whose disk hangs is never answered
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** a model testing the deep levels.
 
 **How it showed** in 0.2.0. A backup's reads and syncs hung, and a `READONLY` client asked it for a cold key. There was

@@ -1,5 +1,7 @@
 # H18. A salvage could not free a shard whose table was cut short on every holder
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** a model testing the deep levels for outages.
 
 **How it showed.** Three times `tercet salvage --accept-loss` said that the shard goes on, and it stayed stuck.

@@ -1,5 +1,7 @@
 # H19. A sick backup blocked `remove` for good
 
+Area: control. Kind: bug. State: fixed.
+
 Found by a model testing the tree of files.
 
 **How it showed.** One of two backups had a hung or full disk. The removal of a merge node never ended, though two sound nodes had every file. Nor did that of the hung backup.

@@ -1,5 +1,7 @@
 # H2. An orderly stop and one lost disk needed `--accept-loss`
 
+Area: log. Kind: bug. State: fixed in part.
+
 **Found by** a model testing for outages in the log.
 
 **How it showed.** The runbook's three machines were stopped in turn, and one returned with an empty disk. Six of 16 shards stayed blocked after a plain salvage.

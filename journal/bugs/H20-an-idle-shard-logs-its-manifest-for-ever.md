@@ -1,5 +1,7 @@
 # H20. An idle shard with a long manifest logged it again for ever
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** a model testing the deep levels.
 
 **How it showed** in 0.2.0. One shard had nine runs, each with 1,000 meters whose clocks were far ahead. With no client,

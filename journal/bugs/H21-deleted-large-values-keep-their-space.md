@@ -1,5 +1,7 @@
 # H21. An idle shard kept the space of deleted large values
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** a model testing the deep levels.
 
 **How it showed** in 0.2.0. Of 92 MiB of 4,000-byte values, 18% were deleted. After 30 times `hand_off_after` the deep

@@ -1,5 +1,7 @@
 # H22. Large values passed `merge_bytes_per_second`
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** a model testing the deep levels.
 
 **How it showed** in 0.2.0. With a cap of 1 MiB/s and values of 1 MiB, merges wrote 62 MiB in 10 s, which was all that

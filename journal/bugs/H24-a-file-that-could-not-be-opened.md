@@ -1,5 +1,7 @@
 # H24. A deep file that could not be opened was never repaired
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** a model testing outages of the tree.
 
 **How it showed.** A backup's table gave EIO at every open. Its reads were passed to other holders, nothing was repaired, and status said fully copied.

@@ -1,5 +1,7 @@
 # H25, X1. A scan never got past many remembered deletions
 
+Area: scans. Kind: bug. State: fixed in part.
+
 **Found by** a model testing the deep levels (H25), and one testing the core (X1).
 
 **How it showed** in 0.2.0. With 8 million keys deleted by `DELIFNEWER` and a `request_timeout` of 150 ms, all 15 tries

@@ -1,5 +1,7 @@
 # H26. A node with no byte free could not start
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model testing the log and the control plane.
 
 **How it showed** in 0.2.0. After a power cut, one of two backups had a completely full disk, and exited because it

@@ -1,5 +1,7 @@
 # H27. A write node that its own debt had filled could not hand over
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** a model testing the log and the control plane.
 
 **How it showed** in 0.2.0. While the merge node was away, new keys filled a write node's disk of 160 MiB. Long after

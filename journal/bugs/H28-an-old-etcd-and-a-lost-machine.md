@@ -1,5 +1,7 @@
 # H28. With two members to a log, an old etcd and one lost machine can need an accepted loss
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model running the simulator with its faults narrowed:
 
 ```sh

@@ -1,5 +1,7 @@
 # H29. A follower that was no better kept the challenge from one that reached every node
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model that tried to break the fix of [H5](H5-a-cut-off-leader-keeps-its-lease.md).
 
 **How it showed.** The leader was cut from one write node, and one follower from another. The third controller reached all, and never led, so a dead owner's shards stayed down.

@@ -1,5 +1,7 @@
 # H3. One start on unmounted folders blocked shards for good
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model testing for outages in the log.
 
 **How it showed.** After a power cut, two write nodes started on empty folders, and then again on their real disks. All eight shards stayed blocked, and a plain salvage freed none.

@@ -1,5 +1,7 @@
 # H30. One wrong `--advertise` changed the leader every 7 s
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model that tried to break the fix of [H5](H5-a-cut-off-leader-keeps-its-lease.md), which caused it.
 
 **How it showed.** A node advertised a controller's address. There were five or six leaders in 35 s.

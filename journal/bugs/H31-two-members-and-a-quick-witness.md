@@ -1,5 +1,7 @@
 # H31. With two members, a planned change and a dead controller stopped shards
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model that tried to break the fixes of [H4](H4-a-planned-move-and-a-dead-leader.md) and [H28](H28-an-old-etcd-and-a-lost-machine.md). The latter caused it.
 
 **How it showed.** Logs had two members and a witness. A node was added, and the controller died during the change. If the witness answered its seal before the second member, 8 to 16 of 16 shards refused until a controller led again.

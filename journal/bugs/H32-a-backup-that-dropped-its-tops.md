@@ -1,5 +1,7 @@
 # H32. A backup that dropped its tops did not answer for idle shards again
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** a model that tried to break the fixes of full disks, which [caused it](H27-a-write-node-filled-by-its-own-debt.md).
 
 **How it showed.** Another program took most of the only backup's disk for 6 s, while hand-offs were due. Status returned to `Healthy`, but 20 s later the backup still redirected reads of 6 of 8 shards, and `CLUSTER SLOTS` listed no backup. Nothing was lost, and no answer was wrong.

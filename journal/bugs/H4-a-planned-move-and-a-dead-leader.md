@@ -1,5 +1,7 @@
 # H4. A planned move stopped its shard when the leader died
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model testing for outages in the control plane.
 
 **How it showed.** A write node was added, and the only controller died just after its proposals. Two of eight shards answered `-CLUSTERDOWN` until a controller led again. Nothing was lost.

@@ -1,5 +1,7 @@
 # H40. A backup with half of its disk free stopped writes
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** a model that tried to break the fixes of full disks.
 
 **How it showed.** With default settings and no fault, 15 MiB/s were written to a cluster whose only backup had a disk of 1 GiB. For 3.5 s all writes got `-OVERLOADED`, and status called the backup full with 469 MiB free and no deep file on it.

@@ -1,5 +1,7 @@
 # H41. With a full backup, status said that no shard served while reads were answered
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model that tried to break the fixes of full disks, and then shown in the simulator.
 
 **How it showed.** The only second member of the logs was full. Reads and deletions went on, but status counted 0 of 4 shards as serving, which fires the alert that says that they "take no reads or writes".

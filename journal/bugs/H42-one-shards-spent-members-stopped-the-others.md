@@ -1,5 +1,7 @@
 # H42. One shard's full members stopped the other shards of its owner
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model reading the fixes of full disks, and then shown in the simulator.
 
 **How it showed.** Both other members of one shard had next to no room, and no controller ran. The owner refused the writes of all its shards, also of those whose members had room. With a controller it would last until the votes had moved.

@@ -1,5 +1,7 @@
 # H43. Two nearly full members left a log's records to each other
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model writing the test of [H42](H42-one-shards-spent-members-stopped-the-others.md), in the simulator.
 
 **How it showed.** Both other members of a shard were nearly out of room, and no controller ran. The next write got `-UNCERTAIN`, and from then on the shard answered only `-CLUSTERDOWN`, though both members had room for its deletions.

@@ -1,5 +1,7 @@
 # H44. A backup on a thin link lost and regained its files again and again
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model that tried to break the fixes of sick nodes, and then shown on real processes.
 
 **How it showed,** as in 0.2.0. One of three backups got 400 kB/s, under 8,000 writes/s. Seven times in 100 s it was given all its shards, began to copy them, broke its link with that, and lost them again. Each round changed the epochs of those shards twice, and the other backups copied the files anew. No answer was wrong.

@@ -1,5 +1,7 @@
 # H45. A full disk with no reserve could not free its log
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model that reviewed changed tests. `LogEnd.AFullDiskFreesSegmentsAndKeepsItsList` had been given a reserve first, and failed without one.
 
 **How it showed.** On a disk with no byte free and no `reserve/`, as a full folder of 0.2.0 has, segments whose records were all dead stayed for good. Release 0.2.0 freed them.

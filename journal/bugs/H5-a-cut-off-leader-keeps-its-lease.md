@@ -1,5 +1,7 @@
 # H5. A leader that was cut from some nodes kept its lease
 
+Area: control. Kind: bug. State: fixed in part.
+
 **Found by** a model testing the log and the control plane.
 
 **How it showed.** The leader of three controllers was cut from the write nodes, or only from the heir, and an owner died. Its shards were still down

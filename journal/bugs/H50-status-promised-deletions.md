@@ -1,5 +1,7 @@
 # H50. Status said that shards took deletions while every one was refused
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model that tried to break the fixes of full disks.
 
 **How it showed.** Another program took the last byte of the only backup's disk, with 2 MB not yet handed over. Status said "4 take only reads and deletions", and each `DEL` got `-OVERLOADED`.

@@ -1,5 +1,7 @@
 # H6. With a dead name server, no broken link came back
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model testing outages of the log and the control plane.
 
 **How it showed.** Addresses were host names, and the name server fell silent. After a cut of 3 s and a later death, no shard served.

@@ -1,5 +1,7 @@
 # H60. Status says that no shard serves while all do, if they rest on a node that can't read its log
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model that tried to break the fixes of X31 and [X35](X35-a-log-whose-reads-all-failed.md), which brought it. No data was at stake.
 
 **How it shows.** Reads of one write node's log fail or hang, and it is relieved. Then the only other node that could be a member dies, so it is used again. Every shard takes writes, and status says `0 of 4 shards serve`.

@@ -1,5 +1,7 @@
 # H7. An etcd that took 1.2 s stopped the control plane
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model testing outages of the log and the control plane.
 
 **How it showed.** A proxy delayed each of etcd's answers by 1.2 s, and a write node died. After 45 s no controller led, and the advice was to start etcd.

@@ -1,5 +1,7 @@
 # H8. An unread stderr froze the process
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model testing outages of the log and the control plane.
 
 **How it showed.** stderr was a full pipe, as under a hung log collector. The next log line froze the process, so a shared collector could stop every node at once.

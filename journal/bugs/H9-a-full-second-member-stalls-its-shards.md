@@ -1,5 +1,7 @@
 # H9. A second log member with a full disk stalled its shards
 
+Area: log. Kind: bug. State: fixed in part.
+
 **Found by** a model testing the log and the control plane.
 
 **How it showed** in 0.2.0. The backup of a two-member log filled up. Reads and writes got a `-CLUSTERDOWN` that named

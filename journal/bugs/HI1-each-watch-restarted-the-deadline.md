@@ -1,5 +1,7 @@
 # HI1. Each `WATCH` restarted the deadline
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. **Fixed.**
 
 **How it showed.** Four transactions that were sent together in an outage were answered after 10, 20, 30 and 35 s.

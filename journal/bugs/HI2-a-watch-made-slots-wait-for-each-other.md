@@ -1,5 +1,7 @@
 # HI2. A `WATCH` made slots wait for each other
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. **Fixed.**
 
 **How it showed.** In `SET dead`, `WATCH sound`, `SET other`, the last write took 10 s. A `WATCH` now and then also kept the door from refusing (half of TL10).

@@ -1,5 +1,7 @@
 # HL1: A take-over relied on a fence that its source had overruled
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, on real processes, in the fix of [UO5](UO1-UO5-UO7-switches-that-followed-an-earlier-one.md). **Fixed.**
 
 ## How it showed

@@ -1,5 +1,7 @@
 # HL2: A standby stalled after two steps back of its source's clocks
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, in the fix of [AR5](AR5-a-standby-waits-for-clocks-that-were-set-back.md). **Fixed.**
 
 **How it showed.** The clocks were set back and confirmed twice while the follower was away. It then waited on a hole.

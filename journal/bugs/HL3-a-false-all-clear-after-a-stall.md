@@ -1,5 +1,7 @@
 # HL3. After a stall, status and `salvage` gave an all-clear with no holder answering
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, as it tried to break the muster of [D2](D2-healthy-with-a-holder-down.md).
 
 **How it showed.** Four seconds after a stall of all nodes, every holder was paused. Status counted all shards as serving, and `salvage` exited with 0.

@@ -1,5 +1,7 @@
 # HW1, HW3, HW8, HW13. The archive trusted the time of day
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, with a wall clock of its own for each process. **Fixed.**
 
 | Id | How it showed | Cause | Fix |

@@ -1,5 +1,7 @@
 # HW10. Failed syncs of the end mark and the marks went unreported
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester of hardware faults.
 
 **How it showed.** For 30 s every sync of `node/end` and `node/marks` failed, with no log line, counter or trouble. These files are what shows a disk that has gone back.

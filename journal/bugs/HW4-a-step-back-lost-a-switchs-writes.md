@@ -1,5 +1,7 @@
 # HW4: A small step back of the clocks lost a switch's writes
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, on real processes.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # HW5, HW6, HW11. Deadlines were set on arrival, and judged by another time
 
+Area: time. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, with a wall clock of its own for each process. **Fixed.**
 
 | Id | How it showed | Cause |

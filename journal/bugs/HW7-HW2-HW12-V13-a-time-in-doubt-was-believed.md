@@ -1,5 +1,7 @@
 # HW7, HW2, HW12, V13. A time in doubt was believed
 
+Area: time. Kind: bug. State: fixed in part.
+
 **Found by** models acting as testers; V13 by one that compared the promises of two releases. **Fixed.**
 
 | Id | How it showed | Cause | Fix |

@@ -1,5 +1,7 @@
 # HW9. With `--wal-dir`, a dead data disk passed for healthy
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester of hardware faults.
 
 **How it showed.** An idle backup's data disk failed. Its deep files had one copy left, and after 80 s status was still healthy.

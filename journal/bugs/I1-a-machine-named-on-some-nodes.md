@@ -1,5 +1,7 @@
 # I1. A host was two machines if only some of its nodes had `--machine`
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model testing deployments.
 
 **How it showed.** A write node and a merge node had `--machine host-7`, and a backup on the same host had not. Status was healthy, and five writes of five were acknowledged with both copies on that host.

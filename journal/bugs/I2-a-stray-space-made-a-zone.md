@@ -1,5 +1,7 @@
 # I2. A stray space made a second zone
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model testing deployments.
 
 **How it showed.** One machine's file had `zone = "hall-a "`. Status counted two zones and no shard as in a single one, with every copy in one hall. A machine's name did the same to two copies on one host.

@@ -1,5 +1,7 @@
 # I3. An empty node took the name of one with data
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model testing deployments.
 
 **How it showed.** Containers came back on other addresses, and a new, empty one got the address at which a write node had first run. Its default name was that node's. The node with the data was refused as a twin,

@@ -1,5 +1,7 @@
 # I4. A removed node passed for healthy
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model testing deployments.
 
 **How it showed.** A removed node idles until it is stopped. It answered `/health` with 200, so a load balancer kept it, and gave clients the map of the moment of its removal. That sent half of the slots to a node that had since gone.

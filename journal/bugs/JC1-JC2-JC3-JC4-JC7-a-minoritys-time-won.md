@@ -1,5 +1,7 @@
 # JC1 to JC4, JC7. A minority's time won
 
+Area: time. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. **Fixed.** JC2, JC4 and JC7 came from our fix of FC2, and the others were gaps in that of UC1.
 
 | Id | How it showed | Cause |

@@ -1,5 +1,7 @@
 # JC10. A node of 0.4.0 took a time from before a stop
 
+Area: time. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, in a record of a half-upgraded cluster. **Fixed.** Our fix of HW12 caused it.
 
 **How it showed.** After a stop of 20 s, with one machine still away, keys were served 14 s past their deadline. Neither release does that alone.

@@ -1,5 +1,7 @@
 # JC5. A plain salvage said that shards go on, and then waited for a hung disk
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model testing the core.
 
 **How it showed.** A backup's file system hung, and a write node restarted within 2 s. Status advised `tercet salvage`, which said "4 shards go on" and freed none, however often it ran.

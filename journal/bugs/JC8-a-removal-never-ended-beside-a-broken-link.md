@@ -1,5 +1,7 @@
 # JC8. A removal never ended if the node could not reach one owner
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model testing the core.
 
 **How it showed.** The link between two write nodes broke, and the operator removed one of them. Every shard was fully copied, and `remove` stayed at "keeps 128 KiB of 3 shards until other nodes have copied them".

@@ -1,5 +1,7 @@
 # JC9. After a crash of all nodes, one broken link left shards stuck
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model testing the core.
 
 **How it showed.** The link between two of three write nodes was broken, and all nodes were killed and started. In 2 of 8 runs some shards then waited for a write node that was up, and a salvage freed none.

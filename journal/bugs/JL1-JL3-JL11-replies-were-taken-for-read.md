@@ -1,5 +1,7 @@
 # JL1, JL3, JL11. Replies were taken for read, and repeats ran
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. **Fixed.**
 
 | Id | How it showed | The guess |

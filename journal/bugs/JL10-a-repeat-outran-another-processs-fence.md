@@ -1,5 +1,7 @@
 # JL10. A repeat outran the fence of another process
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. **Fixed.**
 
 **How it showed.** After a reload with TLS, a client closed an old connection with its reply unread, and repeated the write at once on a new one. 42 of 524 counted twice.

@@ -1,5 +1,7 @@
 # JL4, JL5. A frozen process of a gateway let repeats run at the next
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. **Fixed.**
 
 **How it showed.** The old process was frozen as a reload began, and 79 of 144 connections of Ruby's `redis` counted twice (JL4). An old process with TLS was frozen for 14 s, and clients with a timeout of 12 s did (JL5).

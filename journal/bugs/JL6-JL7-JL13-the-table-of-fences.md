@@ -1,5 +1,7 @@
 # JL6, JL7, JL13. The table of fences forgot too much, and too little
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. **Fixed.**
 
 | Id | How it showed | Cause | Fix |

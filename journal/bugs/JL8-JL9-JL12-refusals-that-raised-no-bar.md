@@ -1,5 +1,7 @@
 # JL8, JL9, JL12. Three kinds of refusal raised no bar
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. **Fixed.** They are of the kind of [V5](V5-writes-passed-refusals.md).
 
 **JL8.** A client that reads nothing for long has its commands dropped. That ended once the errors were with the kernel, and 500 writes then passed refusals that had not been read. The last such error now raises a bar on every slot.

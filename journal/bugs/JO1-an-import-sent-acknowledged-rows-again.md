@@ -1,5 +1,7 @@
 # JO1: An import sent acknowledged rows again
 
+Area: tools. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, on real processes. **Fixed.**
 
 **How it showed.** Half of the shards were away for 14 s during an import. Clients read rows of the others, and overwrote or deleted them. All 50 of those keys then had the imported value again.
@@ -18,7 +20,7 @@
 
 **How it showed.** That fix still sent a row again after `-UNCERTAIN`. With both write nodes away for 13 s, 1,004 of 20,000 rows were run twice, which undoes a client's write in between.
 
-**Fix.** A write that may have run is never sent again by the command. So that it still waits out a minute, it names its connection `tercet-transfer`, and a gateway then asks for the [receipt](../../docs/receipts.md) of such a write for a minute in place of its deadline.
+**Fix.** A write that may have run is never sent again by the command. So that it still waits out a minute, it names its connection `tercet-transfer`, and a gateway then asks for the [receipt](../details/receipts.md) of such a write for a minute in place of its deadline.
 If the doubt stays, the command stops. An import names those rows, and those with no reply, and prints two ways to go on: without them, and with them. An `-UNCERTAIN` that says that the write was not run is a plain refusal.
 
 **Other ways.** Reading the key can't tell a row that never ran from one that a client has overwritten or deleted since, even with a read before the write. A version does not make a repeat harmless, since a plain `SET` clears it. A longer deadline for the command's own gateway does nothing for `--connect`.

@@ -1,5 +1,7 @@
 # JO2: A drain erased log that the archive lacked
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, on real processes. **Fixed.**
 
 **How it showed.** The place was away, and three nodes were replaced in turn. Each `remove` succeeded, and all 131 s of the outage were a hole.

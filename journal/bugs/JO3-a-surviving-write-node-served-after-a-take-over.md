@@ -1,5 +1,7 @@
 # JO3: A write node that outlived its site served after a take-over
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, on real processes. **Fixed.**
 
 **How it showed.** A site lost its network, or all machines but one, and its standby took over. When it came back, it acknowledged up to 809 writes before it found the fence.

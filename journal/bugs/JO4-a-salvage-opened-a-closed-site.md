@@ -1,5 +1,7 @@
 # JO4: A salvage opened a standby or a demoted site to writes
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, on real processes. **Fixed.**
 
 **How it showed.** A closed cluster lost every copy of some shards, and was salvaged. Those shards took over 6,000 writes with no `promote`, and at a standby the first one ended the follower for good.

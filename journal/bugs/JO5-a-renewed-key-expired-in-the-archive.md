@@ -1,5 +1,7 @@
 # JO5: A key that was renewed at its deadline expired in the archive
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, on real processes. **Fixed.**
 
 **How it showed.** A `PERSIST` just at a whole second's deadline replied 1. Of 648 such keys, 8 vanished at the standby and came back, and the export of that second lacked 12.

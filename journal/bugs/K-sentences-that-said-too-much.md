@@ -1,5 +1,7 @@
 # K9, K15, K16, K17, K18, K19, K20, K21, K23, K24. Sentences that the program contradicted
 
+Area: testing. Kind: bug. State: fixed.
+
 **Found by** a model that listed the manual's promises, and a model that tried them on real processes.
 
 In each the program does what is meant and the sentence was wrong, so only the sentence changed. None cost anything, and none has a test of its own.

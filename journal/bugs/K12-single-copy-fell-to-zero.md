@@ -1,5 +1,7 @@
 # K12. `single_copy` was 0 when it mattered most
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model checking the documents against the program.
 
 **How it showed.** With the only backup dead, `single_copy` was 8. With a write node dead as well it was 0, so the alert cleared as things got worse.

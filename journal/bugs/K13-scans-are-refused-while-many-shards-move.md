@@ -1,5 +1,7 @@
 # K13. With thousands of shards, scans were refused after an orderly restart
 
+Area: scans. Kind: bug. State: fixed.
+
 **Found by** a model that listed the manual's promises, and shown by a model checking the manual against the program.
 
 **How it showed.** A local cluster had three write nodes, two merge nodes and three backups, under the rollout mix at 20,000 writes/s. Two clients sent `PREFIX {m0000 LIMIT 10`, which

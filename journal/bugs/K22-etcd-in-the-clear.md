@@ -1,5 +1,7 @@
 # K22. The manual said that TLS covers all of a process's connections
 
+Area: security. Kind: bug. State: fixed.
+
 **Found by** a model reading the project's documents.
 
 **How it showed.** A controller with the `--tls-*` flags sent plain HTTP to an etcd with an `http` URL.

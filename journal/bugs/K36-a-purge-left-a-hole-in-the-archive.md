@@ -1,5 +1,7 @@
 # K36: A purge left a hole in an archive that lagged
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model that compared the manual's pages. **Fixed.**
 
 **How it showed.** The place was away for 80 s, with far less log than nodes hold for it. A purge ran meanwhile, and those seconds could never be read.

@@ -1,5 +1,7 @@
 # K37: A restore can't go on once its second has expired
 
+Area: archive. Kind: bug. State: open.
+
 **Found by** a model that compared the manual's pages. **It has no fix.**
 
 ## How it shows

@@ -1,5 +1,7 @@
 # K4. `remove` drained a node into a disk that had no room
 
+Area: control. Kind: bug. State: fixed.
+
 Found by a model testing the manual's promises.
 
 **How it showed.** Two merge nodes held 300 MB, and one had a disk of 256 MiB. The other's removal was accepted. The small disk filled and writes got `-OVERLOADED`, while the draining node idled.

@@ -1,5 +1,7 @@
 # KN1. A shard went on without the member that had the last copy of a write
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, who turned the admissions of [D7](D7-a-blanked-last-write.md) and [D8](D8-an-old-image-and-a-lost-disk.md) into a run on real processes. The weakened promise was listed as V3.
 
 **How it showed.** The power failed, and an owner and its backup outlasted the other machines by 3 s. The backup returned on an earlier image, and the owner was late. After 49 s all 100 keys read old, and stayed so when the owner came back whole.

@@ -1,5 +1,7 @@
 # KN2: Two sites took writes after an unplanned promotion
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, on real processes. **Fixed.**
 
 ## How it showed

@@ -1,5 +1,7 @@
 # A control plane that remembered nothing guessed (KN4, KN5, KN6)
 
+Area: control. Kind: bug. State: fixed in part.
+
 **Found by** a model that ran the remains of [O28](O28-a-forgotten-salvage-lost-to-the-old-history.md), [O35](O35-edits-in-etcd-started-shards-empty.md) and [O13](O13-two-members-waived-in-turn.md) on real processes. **Fixed.**
 
 **How it showed.** The cluster stopped, the controllers lost their folders, and etcd was empty, old or edited. Nodes that were out of date started first.

@@ -1,5 +1,7 @@
 # KN7. A frozen gateway counted twice
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. **Fixed.**
 
 **How it showed.** With a freeze of 3 s and a timeout of 2 s, 5 of 5 increments counted twice.

@@ -1,5 +1,7 @@
 # L1. Deleting never freed the only holder of a second zone
 
+Area: storage. Kind: bug. State: fixed in part.
+
 **Found by** a model that tested [when a last copy may go](../last-copies.md), in the simulator. It was never released.
 
 **How it showed.** The second zone's only holder, a merge node or a backup with a disk of 32 MiB, was filled by writes until they were refused. Seven keys in eight were then deleted.

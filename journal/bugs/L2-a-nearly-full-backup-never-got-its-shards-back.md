@@ -1,5 +1,7 @@
 # L2. A second zone's only backup never got its shards back if its disk was nearly full
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** a model that tested [when a last copy may go](../last-copies.md), in the simulator.
 
 **How it showed.** The only holder of the second zone used 90% of its room for files, and status named no trouble. It was down for a minute. After its return it stayed out of the placement for good,

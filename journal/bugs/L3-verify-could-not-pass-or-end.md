@@ -1,5 +1,7 @@
 # L3. `tercet verify` could not pass for a shared disk, and never ended for a stand-in with no room
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** a model that tested [the command](../verify.md).
 
 | How it showed | Cause | Fix |

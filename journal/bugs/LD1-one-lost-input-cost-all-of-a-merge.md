@@ -1,5 +1,7 @@
 # LD1. One lost input of a lost merge cost all the others
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** a model reading the code while it tested the operator's tools.
 
 **How it showed.** In a test of `Rescue`, a merge's output was lost, and a holder had two of its three inputs. The salvage kept neither. It was not tried on real processes.

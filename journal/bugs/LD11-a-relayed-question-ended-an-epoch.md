@@ -1,5 +1,7 @@
 # LD11. A member's relayed question ended an epoch that could serve
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model reading the code.
 
 **How it showed.** In the simulator, a member that a failed proposal had sealed was cut off from its owner, and asked for the shard's standing through the leading controller. The owner stopped serving. That costs a change of epoch, and no write.

@@ -1,5 +1,7 @@
 # LD12. After two plain salvages, a third gave up keys that a holder had
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model reading the code.
 
 **How it showed.** In the simulator, a backup was away through a merge and two plain salvages. The merge's output was lost, and the backup returned with its inputs. After `salvage --accept-loss` the key was gone. With one plain salvage it was kept. It was not tried on real processes.

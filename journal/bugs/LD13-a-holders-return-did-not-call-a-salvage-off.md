@@ -1,5 +1,7 @@
 # LD13. A waiting salvage went ahead though the holders had returned
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model reading the fix of [LD2](LD2-a-return-set-a-waiting-salvage-off.md).
 
 **How it showed.** In the simulator, a shard lacked its deep files, and `salvage --accept-loss` waited for a write node's lease. That node and both holders returned, and the order was given before the owner had found the files. The key survived.

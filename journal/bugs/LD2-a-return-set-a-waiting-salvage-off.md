@@ -1,5 +1,7 @@
 # LD2. The members' return set a waiting salvage off
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model reviewing the code.
 
 **How it showed.** In the simulator, `salvage --accept-loss` waited for the leases of three dead members. They returned whole, on slow disks, and the shard was salvaged though it was about to open. Its key survived. It was not tried on real processes.

@@ -1,5 +1,7 @@
 # LD3. A disk with no byte free left the marks and the saved time stale
 
+Area: log. Kind: bug. State: fixed in part.
+
 **Found by** a model testing hardware faults, from reading.
 
 **How it showed.** In the simulator, neither `node/time` nor `node/marks` changed while another program kept the disk full. After a power cut that node could not expose [members on old images](D8-an-old-image-and-a-lost-disk.md), and a key had its old value. It was not tried on real processes.

@@ -1,5 +1,7 @@
 # LD4. `DBSIZE` at a node left out a shard that arrived during the count
 
+Area: scans. Kind: bug. State: fixed.
+
 **Found by** a model testing reads, from reading.
 
 **How it showed.** In a test of the front end, a node that ended up with all 100 keys answered 75. It was not tried on real processes.

@@ -1,5 +1,7 @@
 # M1. A shard went on by itself on the word of an image that it had never joined an epoch
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model reading the rule for [an absent member](../absent-member.md), and then shown in the simulator. No release had it.
 
 **How it showed.** An owner activated an epoch with a new member, and the controller died before it heard of that. The third member died just after it had joined. The owner and the new member took a write.
@@ -20,4 +22,4 @@ The merge node had the mark that showed the image, and nobody missed its answer.
 **Test.** `UnrecordedEpoch.IsNotTakenForUnopenedOnTheWordOfAnImageWhosePeersAreAbsent` and `AbsentMember.IsAwaitedBesideAMemberThatStoppedInOrderAndHasNoMark`.
 `models/absent.pml` has the old rule as `NO_NEED_OF_EVERY_KEEPER`.
 
-**What is left.** A keeper that was down or cut off when the write was made answers, and knows nothing. That is the [stated assumption](../../docs/log.md#going-on-without-a-member), as with a mark that is old.
+**What is left.** A keeper that was down or cut off when the write was made answers, and knows nothing. That is the [stated assumption](../details/log.md#going-on-without-a-member), as with a mark that is old.

@@ -1,5 +1,7 @@
 # M2. The wait for an absent member was too long after a change of leader, and too short after a second power cut
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model testing the rule for [an absent member](../absent-member.md). Nothing was lost, and no release had it.
 
 **How it showed.** On real processes, the leading controller was killed 2 s before the wait ended. The shards served after 91.5 s, where 90 are promised. A leader that changed every 40 s would have kept them waiting for good.

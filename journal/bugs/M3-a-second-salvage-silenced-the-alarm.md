@@ -1,5 +1,7 @@
 # M3. A second salvage silenced the alarm for writes that the first had lost
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model reading the rule for [an absent member](../absent-member.md), and then shown in the simulator. No release had it.
 
 **How it showed.** A shard went on without its owner, on disks that had all gone back. After another power cut it went on by itself again. The owner then returned with a commit that the shard lacked,

@@ -1,5 +1,7 @@
 # MA3: An import that is resumed loads acknowledged rows again
 
+Area: tools. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester of the fix of [JO1](JO1-an-import-sent-acknowledged-rows-again.md). It is older than that. **Fixed.**
 
 **How it shows.** Some shards are away for over a minute, so the import fails and names a line for `--from-line`. Going on from there rolled back 44 of 44 keys that clients had changed.

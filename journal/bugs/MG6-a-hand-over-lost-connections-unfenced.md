@@ -1,5 +1,7 @@
 # MG6. A hand-over that ran out of descriptors lost connections, and fenced nobody
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model reading the code. **Fixed.**
 
 **How it showed.** The new process had a limit of 128 open files, and the old one 300 clients with a watch each. Those in transit were closed, and a transaction on a new connection then ran with no watch.

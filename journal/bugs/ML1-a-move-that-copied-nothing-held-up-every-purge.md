@@ -1,5 +1,7 @@
 # ML1. A move to `--wal-dir` that had copied nothing held up every purge
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester of the second fix of [UC10](UC10-a-failed-move-left-copies-of-the-log.md), which caused it. No release has it.
 
 **How it showed.** The new device was full, so the move failed at once, and the node started without the flag. A purge then waited until the operator removed `log.moving`.

@@ -1,5 +1,7 @@
 # ML2. Beside a program that kept filling the disk, a node soon could not start
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, on a real ext4 of 128 MiB.
 
 **How it showed.** Another program tried to write every 5 ms, and a merge node was started 12 times. Ten starts failed to write `node/identity.new`, though `reserve/` had 16 files.

@@ -1,5 +1,7 @@
 # N1. One machine counted as two zones
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model testing [I1](I1-a-machine-named-on-some-nodes.md).
 
 **How it showed.** One node of a machine had `--zone hall-x`, and the others `hall-b`. Status counted both zones and had no trouble. A copy on that node passed for the second zone of a write whose other copy was in `hall-b`.

@@ -1,5 +1,7 @@
 # N2. A node that was told to start again stayed down
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model testing [I1](I1-a-machine-named-on-some-nodes.md).
 
 **How it showed.** A node had to change its zone after its program had been replaced on disk, as installing a package does. It handed over and never came back.

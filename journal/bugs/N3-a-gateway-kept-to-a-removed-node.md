@@ -1,5 +1,7 @@
 # N3. A gateway kept to a removed node
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model testing [I4](I4-a-removed-node-passed-for-healthy.md).
 
 **How it showed.** Two of the three nodes in a gateway's `--cluster` had been removed, and still ran. In three starts of four, every write got `-CLUSTERDOWN` after 10 s, while the gateway's `/health` gave 200.

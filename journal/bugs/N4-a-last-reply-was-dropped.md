@@ -1,5 +1,7 @@
 # N4. A node that stopped in order could drop its last reply
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model that ran `LeavingLate.ACommandThatComesWhileTheLogIsBeingClosedIsAnswered` with 40 seeds. Three failed.
 
 **How it showed.** The client got the first of two replies, and then a reset.

@@ -1,5 +1,7 @@
 # NC1. A plain salvage gave up commits that a member with a hung disk had
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model testing the core. The first fix of [JC5](JC5-a-plain-salvage-waited-for-a-hung-disk.md) caused it, so no release has it.
 
 **How it showed.** Two write nodes acknowledged writes while all else was down. The owner returned on an older image, and the other ran on with a frozen disk. After `tercet salvage`, 60 of 60 keys had their old values.

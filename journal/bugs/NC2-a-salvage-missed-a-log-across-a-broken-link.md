@@ -1,5 +1,7 @@
 # NC2. A salvage gave up a former member's log across one broken link
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model testing the core.
 
 **How it showed.** A write node missed the last epoch, whose members then lost their disks. It was up, but its link to the new owner was broken. `salvage --accept-loss` lost 200 of 200 keys that its log had.

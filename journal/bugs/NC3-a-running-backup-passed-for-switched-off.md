@@ -1,5 +1,7 @@
 # NC3. A backup that the leader reached passed for switched off
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model testing the core.
 
 **How it showed.** Both write nodes lost their disks. The log's third member, a backup, was cut off from all but the controller. `salvage --accept-loss --switched-off` went on at once, and lost 200 of 200 keys.

@@ -1,5 +1,7 @@
 # NL2, NL3. A confirmation that most machines missed was undone, or spread a wrong time
 
+Area: time. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. **Fixed.**
 
 | Id | How it showed | Cause |

@@ -1,5 +1,7 @@
 # O1. Nodes that returned after a salvage undid every write made since
 
+Area: log. Kind: bug. State: fixed in part.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.** etcd was lost while all nodes were off. New nodes were salvaged and loaded with 2,000 keys. When the old nodes started, all 2,000 keys had their old values again, and status said `Healthy`.
@@ -7,7 +9,7 @@
 **Cause.** With nothing known, the salvage began at epoch 1, index 1 and manifest version 0. `Shards::Adopt` takes the highest epoch number that any node reports, which was the old one.
 Three more things would have gone wrong had the epoch won: an old node drops, and acknowledges, records below its former trim; its old tree fits any read's window of positions; and its old manifest passes for the newest.
 
-**Fix.** This file holds the design that R11, D9, X3, W6 and O11 share; [the manual](../../docs/salvage.md) has the rules.
+**Fix.** This file holds the design that R11, D9, X3, W6 and O11 share; [the manual](../details/salvage.md) has the rules.
 
 - The salvage's epoch is numbered by the leader's wall clock, and its first index and manifest version follow from that number (`cluster/salvage_rank.h`). A salvage that knows no active epoch now goes the same way as any other.
 - A node that meets a new mark takes its trim back.

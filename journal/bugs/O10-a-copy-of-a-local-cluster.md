@@ -1,5 +1,7 @@
 # O10. `local down` of a copied folder killed the original cluster
 
+Area: tools. Kind: bug. State: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.** A running local cluster's folder was copied, and `tercet local down` was run on the copy. Every process of the original was killed. `remove --dir` would have drained the original's node.

@@ -1,5 +1,7 @@
 # O11. A node that was off through a salvage under 0.1.0 deleted the only copy after the upgrade
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.** A log's members were given up under 0.1.0, and returned on the new program. They deleted the only copy of 2,000 writes, and set nothing aside.

@@ -1,5 +1,7 @@
 # O12. Folders of 0.1.0 could not rebuild a blank control plane
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.** The new program was started on folders of 0.1.0, with an empty etcd and controller folder. All nodes waited for ever, and status asked for a write node. Two new nodes then formed

@@ -1,5 +1,7 @@
 # O13. A plain salvage that gave nothing up brought old values back
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.** With no merge node up, one of two members died and was waived, and the keys were overwritten. Then etcd was lost, and the waived member started without the other.
@@ -29,7 +31,7 @@ The first version let an owner activate alone once both members had *answered*. 
 empty, and the earlier proposal's late seal is then answered.
 
 **A silent node that etcd does not list.** *All heard* could be fooled by three faults together: an old etcd, a lost disk, and a silent node that had joined after the snapshot. Controllers now
-[keep the list of nodes](../../docs/lease.md#what-controllers-keep) in their folders. The tests are `TwoMachines.WaitForASilentOneThatAnOldEtcdDoesNotList` and `Keepsakes.*`.
+[keep the list of nodes](../details/lease.md#what-controllers-keep) in their folders. The tests are `TwoMachines.WaitForASilentOneThatAnOldEtcdDoesNotList` and `Keepsakes.*`.
 
 **With every controller blank too.** Since 0.5.0, [a control plane that remembers nothing waits](KN4-a-blank-control-plane-guessed.md).
 

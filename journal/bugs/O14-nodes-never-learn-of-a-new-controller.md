@@ -1,5 +1,7 @@
 # O14. A change of controllers left the cluster with no failover
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.** A second controller was started, every settings file was made current, and the old controller was stopped, as the runbook then said. The new one

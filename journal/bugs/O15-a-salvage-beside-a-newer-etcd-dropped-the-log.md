@@ -1,5 +1,7 @@
 # O15. Beside a newer etcd, a salvage dropped a log that three running nodes had
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.** Every node was put back on a cold copy, and etcd was not. The shards were stuck, and after `--accept-loss` all 2,000 keys were nil.

@@ -1,5 +1,7 @@
 # O16. After an old etcd, `remove` let go a node that had joined again
 
+Area: control. Kind: bug. State: fixed.
+
 Found by a model testing the operator's tools.
 
 **How it showed.** A backup was removed, and later started again under its name. While it was down with the only second copy, etcd was restored from

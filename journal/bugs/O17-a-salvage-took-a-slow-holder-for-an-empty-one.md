@@ -1,5 +1,7 @@
 # O17. A salvage took a slow holder for an empty one
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.** The logs' disks were lost and the merge node was whole. It stalled for 3 s during the salvage, and was never counted down. All 2,000 keys were nil afterwards.

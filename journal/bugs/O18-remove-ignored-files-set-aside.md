@@ -1,5 +1,7 @@
 # O18. `remove` called a folder unneeded whose `set-aside/` was the only copy
 
+Area: control. Kind: bug. State: fixed.
+
 Found by a model testing the operator's tools.
 
 **How it showed.** A merge node returned after an accepted loss, and set aside the only copy of 2,000 keys. `remove` said that its folder was no longer needed.

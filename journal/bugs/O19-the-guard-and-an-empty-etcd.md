@@ -1,5 +1,7 @@
 # O19. With an empty etcd, a new controller shut out a running cluster of 0.1.0
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.** Under 0.1.0 etcd was emptied, and the controller restarted on the new program. It rebuilt etcd at version 2, so the old controller could not be put back.

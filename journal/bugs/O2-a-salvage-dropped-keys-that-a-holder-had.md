@@ -1,5 +1,7 @@
 # O2. A salvage threw away old keys that a surviving holder had whole
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.** Everything stopped within a second of a merge, and only the merge node's disk was left. After `salvage --accept-loss`, whole shards were empty, though their keys had been handed over long before.

@@ -1,5 +1,7 @@
 # O21. Removed nodes rejoined when etcd was rebuilt, so erasing them lost writes
 
+Area: control. Kind: bug. State: fixed.
+
 Found by a model testing the operator's tools.
 
 **How it showed.** Six of ten nodes were removed, and each was said to be ready to switch off. Before that happened, etcd was emptied.

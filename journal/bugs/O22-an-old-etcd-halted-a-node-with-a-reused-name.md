@@ -1,5 +1,7 @@
 # O22. An old etcd halted a running node whose name had had another role
 
+Area: control. Kind: bug. State: fixed.
+
 Found by a model testing the operator's tools.
 
 **How it showed.** merge-2 was removed, and a backup was started under that name. After etcd was restored, the backup exited with "the name merge-2 belongs to a merge node".

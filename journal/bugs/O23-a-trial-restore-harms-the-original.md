@@ -1,5 +1,7 @@
 # O23. A trial restore of a cold copy leaves the original stuck
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed** in 0.2.0. A copy of a stopped cluster, etcd included, was started at other ports beside the original:

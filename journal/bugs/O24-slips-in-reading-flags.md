@@ -1,5 +1,7 @@
 # O24. Three slips in reading flags
 
+Area: tools. Kind: bug. State: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.**

@@ -1,5 +1,7 @@
 # O25. `TercetFileDamaged` missed damage that a start found after an hour away
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.** A node started on a damaged log after a long absence, and reported it from its first scrape on. The alert never fired.

@@ -1,5 +1,7 @@
 # O26. With many shards, a salvage dropped hand-offs that a holder had had for seconds
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.** 1,024 shards handed their keys over, the cluster stopped 1.5 to 16 s later, and only the merge node's disk was left. After `--accept-loss` most or all keys were nil, and their files were set aside.

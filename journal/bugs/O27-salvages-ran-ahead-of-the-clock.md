@@ -1,5 +1,7 @@
 # O27. After two salvages in a row, a later one dropped a log that a running member had
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model that tried to break the fix of [O1](O1-old-nodes-outranked-a-salvage.md). That fix caused it, and no release has it.
 
 **How it showed.** Two plain salvages. Within 17 minutes all nodes were given up, and new ones took 300 writes. Two of their log's three disks were lost, the old nodes were started, and the operator salvaged.

@@ -1,5 +1,7 @@
 # O28. Once etcd was lost, the history that a salvage gave up could fork or win
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model that tried to break the fix of O1.
 
 **How it showed.** After `--accept-loss`, 300 keys were loaded again. The cluster was stopped, etcd was emptied, and the nodes that had been given up started before the salvage's own.
@@ -19,7 +21,7 @@ mechanism was there for a salvage that etcd remembers. A holder knows no members
 
 **What failed.** The first build changed nothing, since the leader takes a node's epochs in two places and the traces were added to the rarer one. Both now call one function.
 
-**With every trace away.** The old history still went on if no node that knew of the salvage was up. Controllers now [keep a mark](../../docs/lease.md#what-controllers-keep) of each accepted loss in their folders, and a new leader
+**With every trace away.** The old history still went on if no node that knew of the salvage was up. Controllers now [keep a mark](../details/lease.md#what-controllers-keep) of each accepted loss in their folders, and a new leader
 takes it as a trace. One whose folder is blank gets it from the others. The test is `Keepsakes.StopAHistoryThatWasGivenUpThoughNoNodeThatIsUpKnowsOfTheSalvage`.
 
 **With every controller blank too.** We had held that nothing could tell. Since 0.5.0, [a control plane that remembers nothing waits](KN4-a-blank-control-plane-guessed.md).

@@ -1,5 +1,7 @@
 # O29. With holders on 0.2.0, no salvage frees a shard that lost a large value
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model that tried to break the fix of [R4](R4-one-lost-value-brought-old-values-back.md), which caused it.
 
 **How it showed.** The write nodes had been upgraded and the holders not yet, and one large value was damaged

@@ -1,5 +1,7 @@
 # O3. Status said `Healthy` and "fully copied" while no copy of the files was up
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.** With the only backup and the only merge node dead, every read of an older key got `-CLUSTERDOWN`. Status said `Healthy: 8 of 8 shards serve, 8 fully copied`, and `/health` answered 200.

@@ -1,5 +1,7 @@
 # O31. In two zones, the death of one merge node stopped hand-offs for good
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.** Two zones had a merge node and two backups each. After `kill -9` of one merge node, 4 of 16 shards never handed over again, and their owner came to refuse writes.

@@ -1,5 +1,7 @@
 # O32. `remove` of a zone's merge node left files in one zone, and reported success
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.** In the cluster of [O31](O31-a-dead-merge-node-stopped-hand-offs-in-two-zones.md), a merge node was removed. From the first 0.1 s, four shards had all their holders in the other zone. The node deleted its copy, and

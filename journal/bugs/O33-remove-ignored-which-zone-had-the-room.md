@@ -1,5 +1,7 @@
 # O33. `remove` ignored which zone had the room
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model testing the operator's tools, from an untried lead.
 
 **How it showed.** Two zones had two equal backups each, 40% full, and the merge nodes were all in the first. A backup of the second was removed, with exit code 0. Three shards stayed in the first zone alone, under a `Healthy` status.

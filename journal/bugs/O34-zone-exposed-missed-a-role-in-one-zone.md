@@ -1,5 +1,7 @@
 # O34. `zone_exposed` was 0 while all write nodes were in one zone
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.** In three zones, the write nodes of two were removed. Status was `Healthy` with no shard exposed. The loss of the third zone then stopped every shard until an operator started a write node. Nothing was lost.

@@ -1,5 +1,7 @@
 # O35. Edits in etcd started shards empty
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model that tried to break the fix of [R48](R48-R49-R50-a-deployment-open-to-its-network.md).
 
 **How it showed.** The records of shards and nodes were deleted from etcd while the nodes were down, and the cluster's own record was left. Status asked for a write node. With one blank node of each role it said `Healthy`, and all 200 keys read nil, also after
@@ -15,6 +17,6 @@ the old nodes returned. Marking each node as removed did the same with no node d
 
 **What failed.** The first version also withheld the leader's assurance that all nodes were heard, which shared a flag with the right to start empty. An orderly stop and one lost disk then needed an accepted loss again, which H2's test caught.
 
-**Since then.** Controllers also [keep the list of nodes](../../docs/lease.md#what-controllers-keep), and a leader with a blank folder gets it from the others. It then waits for the nodes that were deleted from etcd.
+**Since then.** Controllers also [keep the list of nodes](../details/lease.md#what-controllers-keep), and a leader with a blank folder gets it from the others. It then waits for the nodes that were deleted from etcd.
 
 **With every controller blank too.** Since 0.5.0, [a control plane that remembers nothing waits](KN4-a-blank-control-plane-guessed.md), and a confirmation starts no shard empty.

@@ -1,5 +1,7 @@
 # O36. A copy whose nodes ran 0.2.0 still reached the original
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model that tried to break the fix of O23.
 
 **How it showed.** An upgrade was rehearsed on a cold copy, controllers first. The copy's nodes learned the original's addresses, and two or three of the original's 16 shards then needed `--accept-loss`.

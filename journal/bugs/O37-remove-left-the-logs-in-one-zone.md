@@ -1,5 +1,7 @@
 # O37. `remove` let the logs' last member in a second zone go
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model that tried to break the fix of O32.
 
 **How it showed.** The second zone had a write node and a backup, and the backup was cut from the controller or from the other zone's write nodes. `remove` of that write node exited with 0, and all logs were in one zone. Losing that zone took 550 to 610 of 1,000 keys.

@@ -1,5 +1,7 @@
 # O4. Shards that were stuck on their files counted as serving
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.** With both holders lost and replaced, status listed 8 shards as stuck and every read was refused. Yet `/health` answered 200, and `TercetShardsNotServing` never fired.

@@ -1,5 +1,7 @@
 # O40. `remove` reported a refusal while the node went on draining
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** seed 53000417 of the simulator, at abc8880.
 
 **How it showed.** The only backup was draining when a salvage made it set two files aside. The next `remove` ended as refused, so the simulated operator took the backup for

@@ -1,5 +1,7 @@
 # O41. A refused removal did not say that a sick node had been left out
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** seed 53002107 of the simulator, at abc8880.
 
 **How it showed.** All faults had ended and every node ran. `remove merge-4` said that the files would be in one zone only and asked for another node, though merge-2 was in merge-4's zone.

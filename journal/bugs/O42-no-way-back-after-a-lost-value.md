@@ -1,5 +1,7 @@
 # O42. After a salvage had given up large values, going back to 0.2.0 stopped the shard's reads
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.** One value file was lost on both holders, and `salvage --accept-loss` freed the shard. After the runbook's way back, every read of its deep keys got `-CLUSTERDOWN`, while status said that all shards served.

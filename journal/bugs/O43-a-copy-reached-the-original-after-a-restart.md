@@ -1,5 +1,7 @@
 # O43. A copy's nodes of 0.2.0 reached the original once its controller had restarted
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model testing the operator's tools, while it tried to break the fix of O36.
 
 **How it showed.** A cold copy had a new controller and nodes of 0.2.0. The controller restarted while some nodes were not up yet. In 5 of 9 runs the copy's nodes then dialled the original's, which refused them. No harm was shown.

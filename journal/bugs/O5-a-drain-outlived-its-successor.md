@@ -1,5 +1,7 @@
 # O5. One death in the middle of a drain stopped all writes
 
+Area: control. Kind: bug. State: fixed.
+
 Found by a model testing the operator's tools.
 
 **How it showed.** The only backup was being replaced when its successor died. It was up with every file, but took no new ones, and writes got `-OVERLOADED`.

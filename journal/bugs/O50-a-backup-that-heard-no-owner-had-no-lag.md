@@ -1,5 +1,7 @@
 # O50. `TercetBackupLag` stayed silent while backups were cut off from every owner
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.** With two nodes of each role under load, the links between write nodes and backups were cut. For 28 s both backups gave a lag of 0. Status listed no trouble, `/health` answered 200,

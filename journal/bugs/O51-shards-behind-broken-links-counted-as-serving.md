@@ -1,5 +1,7 @@
 # O51. Status said "8 of 8 serve" while no owner could reach a holder
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.** The write nodes were cut off from all merge nodes and backups, and all still reached the controller. Reads of deep keys got `-CLUSTERDOWN`. Status counted every shard as serving and none as stuck,

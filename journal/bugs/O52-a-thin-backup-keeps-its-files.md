@@ -1,5 +1,7 @@
 # O52. A backup whose link is too thin for its files never sheds them
 
+Area: control. Kind: bug. State: open.
+
 **Found by** a model that fixed [H44](H44-a-backup-on-a-thin-link-got-its-files-again-and-again.md). **Still open.** It was seen only in the simulator.
 
 **How it shows.** One of three backups gets 4 KiB/s on each connection to each merge node, under 80 KiB/s of writes. After a minute it still has five shards, of which it lacks 3 MB.

@@ -1,5 +1,7 @@
 # O6. `remove` took the last merge node if the other died during the drain
 
+Area: control. Kind: bug. State: fixed.
+
 Found by a model testing the operator's tools.
 
 **How it showed.** One of two merge nodes was being removed when the other was killed. The command succeeded, and hand-offs stopped.

@@ -1,5 +1,7 @@
 # O60. A former holder that returned deleted the only copy of the files that its shard was stuck on
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** a model testing the operator's tools. Release 0.2.0 has it too.
 
 **How it showed.** A backup was down for long enough to be replaced. Later the present holders lost their disks, and the shards were stuck on deep files. The operator started the old backup, as the runbook says to do before a salvage.

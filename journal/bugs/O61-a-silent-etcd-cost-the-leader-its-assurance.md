@@ -1,5 +1,7 @@
 # O61. A short silence of etcd cost the leader its assurance
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model testing the runbook's two machines and a third controller.
 
 **How it showed.** The machine that held etcd's own leader died, and was replaced. In 4 of 12 such deaths every shard then waited for `salvage --accept-loss`, though the survivor had every write.

@@ -1,5 +1,7 @@
 # O62. `tercet verify` never ended while another holder's disk was full or hung
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** a model testing the runbook's disk replacement with real processes.
 
 **How it showed.** With one backup's disk full or hung, `verify --without merge-1` printed `4 copies of shards are still to be verified` until it was killed, and named no node. Nothing was lost.

@@ -1,5 +1,7 @@
 # O63. A salvage waited for good on one broken link, and status blamed lost disks
 
+Area: log. Kind: bug. State: fixed in part.
+
 **Found by** a model testing the runbook's procedures with real processes. Release 0.2.0 did not have it.
 
 **How it showed.** Both holders had lost their disks, and a new, empty merge node could not be reached by one write node. After `salvage --accept-loss`, that node's shards refused writes too, until the link was mended. Status said that too many members had lost their disks, which was false, and named no node. Nothing more was lost.

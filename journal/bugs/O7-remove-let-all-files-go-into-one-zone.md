@@ -1,5 +1,7 @@
 # O7. `remove` let all files go into one zone
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.** With three zones, both backups outside the merge node's zone were removed without a word. That zone was then destroyed, with every key that had been handed over.

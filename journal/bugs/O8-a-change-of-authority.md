@@ -1,5 +1,7 @@
 # O8. After the manual's change of authority, no controller could lead once it restarted
 
+Area: security. Kind: bug. State: fixed.
+
 **Found by** a model testing the operator's tools.
 
 **How it showed.** The certificates were moved to a new authority as the manual said, and status stayed `Healthy`. After a restart of the controller, etcd refused its certificate.

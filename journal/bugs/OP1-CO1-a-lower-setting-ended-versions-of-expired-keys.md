@@ -1,5 +1,7 @@
 # OP1, CO1. Lowering `keep_versions_for` ended the versions of keys that had already expired
 
+Area: time. Kind: bug. State: fixed.
+
 **Found by** two models acting as testers, each on its own. **Fixed.**
 
 **How it showed.** Keys expired under the default of seven days. After one second at `0s`, older `IFNEWER` messages brought back 100 of 100 of them.

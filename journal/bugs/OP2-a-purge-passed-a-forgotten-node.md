@@ -1,5 +1,7 @@
 # OP2. After the loss of etcd, a purge passed over a node that was down
 
+Area: security. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. The purge spoke of "all 6 nodes". The seventh, which nobody had removed, still had the deleted values.
 
 **Cause.** The controllers' folders list nodes with no address, so the node came back as a placeholder. Placeholders were dropped once no shard needed them.

@@ -1,5 +1,7 @@
 # The runbook's upgrade from 0.1.0 stopped at version 2
 
+Area: tools. Kind: bug. State: fixed.
+
 **Found by** a model that tested 0.4.0. **Fixed.**
 
 **How it showed.** After the runbook's steps the cluster was healthy, but gateways and `SET` with `EX` were refused.

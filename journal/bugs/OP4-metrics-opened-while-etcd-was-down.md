@@ -1,5 +1,7 @@
 # OP4. A controller that started without etcd opened its metrics
 
+Area: security. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. The setting `open_metrics` had been turned off, and a controller restarted while etcd was down.
 
 **Cause.** It went by the value in its folder, which was the cluster's first, and took no value for true. A node that was down during the change had the same fault.

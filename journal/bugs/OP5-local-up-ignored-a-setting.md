@@ -1,5 +1,7 @@
 # `tercet local up --set` succeeded without making the setting
 
+Area: tools. Kind: bug. State: fixed.
+
 **Found by** a model that tested 0.4.0. **Fixed.**
 
 **How it showed.** `up` gave `keep_versions_for=30d`, `config set` lowered it, and the same `up` again left it low. An old message then revived a deleted key.

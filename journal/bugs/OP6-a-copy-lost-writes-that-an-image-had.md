@@ -1,5 +1,7 @@
 # OP6. A copy from disk images lost writes that a backup's image had
 
+Area: log. Kind: bug. State: fixed in part.
+
 **Found by** a model acting as tester of the operator's tools.
 
 **How it showed.** A running cluster was imaged by the runbook, the write nodes one hand-off later than the holders. After the salvage, the copy lacked all 900 writes that had been acknowledged 5 s before the first image. Nothing was set aside.

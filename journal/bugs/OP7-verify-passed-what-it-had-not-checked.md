@@ -1,5 +1,7 @@
 # OP7. `tercet verify` passed what it had not checked
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** two models acting as testers of the operator's tools. The second find is TO7.
 
 **How it showed.** A write node of release 0.3.0 died during an upgrade. `verify --without` the other write node exited with 0, and replacing that disk lost 500 of 500 writes.

@@ -1,5 +1,7 @@
 # OP8, R60, O5. A drain was dropped, revived, or could not be called off
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** models acting as testers of the operator's tools.
 
 **How it showed.** An emptied etcd turned a draining node back to `up`, under `Healthy` (OP8). An old etcd drained a node whose removal had since been refused (R60).

@@ -1,5 +1,7 @@
 # OU1. A gateway's container restarted with a new folder, and repeated writes ran twice
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. A gateway with no `--data` was killed in a pipeline, and started again with an empty `/tmp`. About 10,250 of 60,000 counters were raised twice, with no error.
 
 **Cause.** An empty folder was taken for proof that no gateway had run before.

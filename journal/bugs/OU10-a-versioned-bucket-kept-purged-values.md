@@ -1,5 +1,7 @@
 # OU10. A bucket with versions kept purged values, and nothing said so
 
+Area: security. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, on MinIO. A purged value was still there after eleven times `--keep-for`, since a removal only adds a delete marker.
 
 **Fix.** A backup notices `x-amz-version-id` in any reply, and reports it. `archive start`, `purge` and status then warn, and the manual has the bucket's rule.

@@ -1,5 +1,7 @@
 # OU5. A rolling replacement that waited for `/health` lost every shard
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. Backups and merge nodes were replaced in turn by empty ones, with copying slowed to stand for large nodes. All 8 shards lost their deep files.
 
 **Cause.** `/health` asked only for a map and a working disk, and no probe told whether the copies were back.

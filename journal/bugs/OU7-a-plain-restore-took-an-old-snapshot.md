@@ -1,5 +1,7 @@
 # OU7: A plain restore took an old snapshot, though later seconds existed
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, on real processes. **Fixed.**
 
 **How it showed.** An archive had one snapshot, and every second since. `tercet restore` with no state filled the cluster with the snapshot and exited with 0. Of 2,000 archived keys, 1,000 were old and 1,000 missing.

@@ -1,5 +1,7 @@
 # OV1. The door refuses bulk loads, and backlogs that a gateway should wait out
 
+Area: gateway. Kind: bug. State: fixed in part.
+
 **Found by** a model reading the door against the promises, and then shown on real processes and in the simulator. **Fixed** before any release, but for a surge of nothing but writes, which is **open.**
 
 **How it showed.**

@@ -1,5 +1,7 @@
 # OV2. A write behind WATCH passes one that a gateway's door refused
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model reading the door, and then shown in the simulator. **Fixed** before any release.
 
 **How it showed.** In an overload, the pipeline `SET k first`, `WATCH k`, `SET k second` got `-OVERLOADED`, `OK`, `OK`. A client that sent the first again would undo the second.

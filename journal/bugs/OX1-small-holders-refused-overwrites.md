@@ -1,5 +1,7 @@
 # OX1. Holders of three times the data refused overwrites half of the time
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. The README called it small-holders.
 
 **How it showed.** 12 MiB of large values were overwritten quickly on disks of 36 MiB. Writes got `-OVERLOADED` within a second.

@@ -1,5 +1,7 @@
 # PC1. Just after the clocks stepped back, a future deadline deleted its key
 
+Area: time. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. **Fixed.**
 
 **How it showed.** Every clock went back ten minutes. For over 2 s, each `PEXPIREAT` of five minutes ahead got 1 and deleted its key: 41 to 49 of 100.

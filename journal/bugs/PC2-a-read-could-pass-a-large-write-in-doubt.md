@@ -1,5 +1,7 @@
 # PC2. A read could pass a large write that was in doubt
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, by reading. Four tries on real processes did not show it, and the simulator then did.
 
 **How it showed.** A large `SET` crossed a slow link to a member that could not sync it. A later, small write to another slot got `-UNCERTAIN` first, and

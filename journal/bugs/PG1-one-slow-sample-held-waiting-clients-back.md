@@ -1,5 +1,7 @@
 # PG1. One slow sample made waiting clients pass for a stream
 
+Area: speed. Kind: bug. State: fixed.
+
 **Found by** a model that ran the simulator's tests under other seeds.
 
 **How it showed.** `Pacing.ClientsThatWaitForTheirRepliesAreSeldomHeldBack` failed on 2 to 10% of draws. Sixteen clients that each waited for a reply ran at half their rate for up to 2 s.

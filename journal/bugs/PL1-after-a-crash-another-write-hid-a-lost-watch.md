@@ -1,5 +1,7 @@
 # PL1. After a crash, another write hid a lost watch
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. **Fixed.**
 
 **How it showed.** ioredis watched a key, the gateway crashed, and the program wrote a heartbeat. Its `EXEC` then overwrote another client's value.

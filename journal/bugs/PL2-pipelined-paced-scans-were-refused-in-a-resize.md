@@ -1,5 +1,7 @@
 # PL2. Pipelined paced scans were refused in a resize
 
+Area: scans. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. **Fixed.**
 
 **How it showed.** Up to 38 of 72 pipelined scans got `-CLUSTERDOWN` when a write node was added or restarted.

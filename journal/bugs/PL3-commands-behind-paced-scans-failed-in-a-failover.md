@@ -1,5 +1,7 @@
 # PL3. Commands behind paced scans failed in a failover
 
+Area: scans. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. **Fixed.**
 
 **How it showed.** When an owner was killed, reads and writes that were pipelined behind paced scans got `-CLUSTERDOWN` and `-UNCERTAIN`.

@@ -1,5 +1,7 @@
 # PL4. A killed client's held writes ran
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. **Fixed.**
 
 **How it showed.** Up to 2,291 pipelined `INCR`s ran after `CLIENT KILL` had replied.

@@ -1,5 +1,7 @@
 # PO1: a take-over with no admin key fenced the source
 
+Area: security. Kind: bug. State: fixed.
+
 **Found by** a model that tested real processes. **Fixed** for `promote`.
 
 **How it showed.** With only the standby's secret, `promote --take-over` exited with "this command needs an admin key". But the source then refused every write, and the standby was still closed.

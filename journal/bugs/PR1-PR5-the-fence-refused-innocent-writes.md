@@ -1,5 +1,7 @@
 # PR1 to PR5. The sender's fence refused innocent writes, and let one pass a refusal
 
+Area: gateway. Kind: bug. State: fixed in part.
+
 **Found by** a model acting as tester, on a healthy cluster of 0.5.0. **Fixed,** by [fencing keys](../fence-by-key.md).
 
 | Id | How it showed | Cause | Test |

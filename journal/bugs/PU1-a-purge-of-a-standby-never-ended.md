@@ -1,5 +1,7 @@
 # PU1. A purge of a standby never ended
 
+Area: security. Kind: bug. State: fixed.
+
 **Found by** looking for changes to a manifest's runs that are not installs of an edit, and then in the simulator.
 
 **How it showed.** A standby's follower met a hole in the archive and loaded its shards again, while a purge waited for

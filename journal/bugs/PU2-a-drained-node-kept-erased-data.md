@@ -1,5 +1,7 @@
 # PU2. A drained node kept erased data, and nothing said so
 
+Area: security. Kind: bug. State: fixed in part.
+
 **Found by** searching every file of a cluster of real processes after `tercet remove` and `tercet purge`.
 
 **How it showed.** A drained node's log file still had deleted keys and values. The manual excepted only nodes that were removed

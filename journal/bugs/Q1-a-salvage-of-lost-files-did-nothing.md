@@ -1,6 +1,8 @@
 # Q1. A salvage of lost files said that no shard was stuck, and did nothing
 
-**Found by** running the real-process cases of earlier bugs again after the [lease](../../docs/lease.md) was added. Those of R4 and H18 failed every time, and passed on 0.3.0. No release had it.
+Area: control. Kind: bug. State: fixed.
+
+**Found by** running the real-process cases of earlier bugs again after the [lease](../details/lease.md) was added. Those of R4 and H18 failed every time, and passed on 0.3.0. No release had it.
 
 **How it showed.** A deep file was gone from every holder, and status listed its shard as stuck. `tercet salvage --accept-loss` printed "No shard is stuck, so nothing was changed" and exited with 0.
 Reads of the shard went on failing, however often it was run. Only `--switched-off` got through.

@@ -1,5 +1,7 @@
 # R10. A wrong answer that only the work that was set aside had fixed
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model reading the project's records.
 
 **How it showed.** A note on the [speed work that was set aside](../patches/after-0.2.0-speed-work.patch) said that it had also fixed "a wrong answer from 0.1.0", and broke off there.

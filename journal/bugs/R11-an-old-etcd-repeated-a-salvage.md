@@ -1,5 +1,7 @@
 # R11. An old etcd repeated a salvage, and dropped later writes
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model reading the project's records, and shown on real processes by a model testing the core.
 
 **How it showed.** After an accepted loss, 200 writes were acknowledged. etcd came back on a snapshot from during the salvage, while the new members were away. With no command, all 200 read nil.

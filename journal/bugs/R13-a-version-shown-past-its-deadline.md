@@ -1,5 +1,7 @@
 # R13. A version was shown past its deadline while the owner was slow
 
+Area: time. Kind: bug. State: fixed.
+
 **Found by** a model's independent check of 0.2.0, in 67 reads that were up to 1.8 s late.
 
 **Cause.** A read that meets a passed deadline asks the owner to log the time. The owner gave one error both for "the time has not come" and for "I can't

@@ -1,5 +1,7 @@
 # R14. Stock tools could not count a node's keys
 
+Area: scans. Kind: bug. State: fixed.
+
 **Found by** a model reading the project's records, and then shown on real processes.
 
 **How it showed** in 0.2.0. With 1.2 million keys on a node, `DBSIZE` gave `-ERR`, and `redis-cli --cluster info`

@@ -1,5 +1,7 @@
 # R15. A removed node came back as `unknown-ID`
 
+Area: control. Kind: bug. State: fixed.
+
 Found by a model reading the project's records.
 
 **How it showed.** A write node was removed while a backup was down. etcd was emptied, and that backup reported first. Status listed `unknown-…` as down for ever.

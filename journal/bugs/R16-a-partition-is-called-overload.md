@@ -1,5 +1,7 @@
 # R16. The end of a partition gives `-OVERLOADED`
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model reading the project's records, and then shown on real processes.
 
 **How it showed** in 0.2.0. With no controller, a lightly loaded owner was cut off from its holders for about 1.5 s at a

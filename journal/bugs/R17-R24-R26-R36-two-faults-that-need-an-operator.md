@@ -1,5 +1,7 @@
 # R17, R24, R26, R36. Two faults together stop a shard that has lost nothing
 
+Area: log. Kind: bug. State: fixed in part.
+
 R17, R24 and R36 are fixed. **Still open:** R26, for which any fix would risk a loss.
 
 **Found by** a model reading the project's records.

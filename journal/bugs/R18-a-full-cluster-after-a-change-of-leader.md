@@ -1,5 +1,7 @@
 # R18. A full cluster could not delete its way out after a change of leader
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** a model reading the project's records, and then shown on real processes.
 
 **How it showed** in 0.2.0. The only merge node filled up, died, and returned while the controller restarted. It got no

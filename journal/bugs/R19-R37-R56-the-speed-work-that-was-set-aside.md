@@ -1,5 +1,7 @@
 # R19, H23, R37, R56. What the speed work's bugs mean for this code
 
+Area: testing. Kind: bug. State: fixed.
+
 The speed work after 0.2.0 failed CI and was set aside. It is kept whole, with its own journal pages, as [a patch](../patches/after-0.2.0-speed-work.patch) against ee9ffea.
 Its records, written by the models that built and reviewed it, name some bugs. Each was checked against ee9ffea.
 

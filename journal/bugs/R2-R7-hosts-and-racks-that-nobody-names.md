@@ -1,5 +1,7 @@
 # R2, R7. Copies can share a host or a rack that nobody has named
 
+Area: control. Kind: bug. State: fixed in part.
+
 **Found by** a model reading the project's records. Both are now stated assumptions, since no program can see what they are about.
 
 **How it would show.** Two virtual machines on one host count as two machines unless they get the same `--machine` (R2). Without `--zone`, all copies of a shard can lie in one rack, and

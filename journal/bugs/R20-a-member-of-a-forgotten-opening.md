@@ -1,5 +1,7 @@
 # R20. A node that had joined a forgotten opening kept its records for good
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model running the simulator on the speed work after 0.2.0. Its test and fix come from that work, since 0.2.0 has the bug too.
 
 **How it showed.** A removal never ended.

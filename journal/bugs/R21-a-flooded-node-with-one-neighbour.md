@@ -1,5 +1,7 @@
 # R21. A flooded node with one neighbour had no witnesses
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model reading the project's records. It was reasoned, and has been shown only in the simulator.
 
 **How it showed.** A standby whose only neighbour was the owner had a very slow link, and its reports did not reach the leader.

@@ -1,5 +1,7 @@
 # R23. On starved cores, running nodes are found down again and again
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model reading the project's records, and then shown on real processes. **Fixed.**
 
 **How it showed.** Three write nodes, two merge nodes, two backups, etcd, a controller and the load, 3,000 writes/s for 100 s, shared two cores with busy loops. One backup was emptied and started again meanwhile.

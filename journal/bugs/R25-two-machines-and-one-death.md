@@ -1,5 +1,7 @@
 # R25. On two machines, one death took an accepted loss
 
+Area: log. Kind: bug. State: fixed in part.
+
 **Found by** a model reading the project's records, and then shown on real processes.
 
 **How it showed.** Two machines each ran every role. One died and a third joined. Eight of 16 shards stayed down, and a plain salvage freed none, though the survivor had every write.

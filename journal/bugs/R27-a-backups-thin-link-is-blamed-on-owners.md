@@ -1,5 +1,7 @@
 # R27. A backup's thin link cost sound write nodes their shards
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model reading the project's records, and then shown on real processes.
 
 **How it showed** in 0.2.0. One of three backups got 10 Mbit/s, under 15,000 writes/s, and went down and up for 40 s. In

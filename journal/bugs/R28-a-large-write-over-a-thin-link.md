@@ -1,5 +1,7 @@
 # R28. One large write over a thin link costs its owner its shards
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model reading the project's records, and then shown on real processes.
 
 **How it showed** in 0.2.0. An owner that could send 40 Mbit/s was given one value of 15 MiB. That write got

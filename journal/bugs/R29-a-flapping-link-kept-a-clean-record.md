@@ -1,5 +1,7 @@
 # R29. A node whose link flapped came back with a clean record
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model reading the project's records.
 
 **How it showed.** On real machines a write node with a link of 10 Mbit/s, under a load of 25, went down and up for 18 s, with a

@@ -1,5 +1,7 @@
 # R3. A node accepted memory as a disk if another device lay in between
 
+Area: control. Kind: bug. State: fixed in part.
+
 **Found by** a model reading the project's records.
 
 **How it showed.** It was reasoned, and not run: a loop device over tmpfs passed for a disk, so a power cut would lose acknowledged writes.

@@ -1,5 +1,7 @@
 # R30. Cutting off the leaders' zone stopped shards for 6 to 7 s
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model reading the project's records, and then shown on real processes.
 
 **How it showed.** The zone with the leading controller and etcd's leader was cut off. With etcd's default timing, 5 of 16 shards stopped for 5.8 to 7.3 s.

@@ -1,5 +1,7 @@
 # R31. Pipelined scans each waited their own 6 s
 
+Area: scans. Kind: bug. State: fixed.
+
 **Found by** a model reading the project's records, and then shown on real processes.
 
 **How it showed** in 0.2.0. While some shards had no owner, a client pipelined five scans across shards and a `GET` of a

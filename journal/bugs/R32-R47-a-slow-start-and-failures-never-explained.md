@@ -1,5 +1,7 @@
 # R32, R47. A start in debt, and failures that were never explained
 
+Area: speed. Kind: bug. State: open.
+
 **Found by** a model reading the project's records.
 
 ## R32. A start reads its whole log

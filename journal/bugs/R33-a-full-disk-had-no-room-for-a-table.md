@@ -1,5 +1,7 @@
 # R33. A full disk had no room to merge a large table
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** a model reading the project's records, and then shown in the simulator.
 
 **How it showed.** One shard of small values filled a merge node's disk. A third of the keys was deleted, and writes stayed refused, since every merge ran out of room.

@@ -1,5 +1,7 @@
 # R34. Merge nodes filled their disks by standing in for a backup
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** a model reading the project's records, and then shown in the simulator.
 
 **How it showed.** Two merge nodes had disks for their own shards. The only backup died, each copied the other's files, and both were full, so all writes were refused.

@@ -1,11 +1,13 @@
 # R35, R38, R40. What the controller can't do, or can't see
 
+Area: control. Kind: bug. State: open.
+
 **Found by** a model reading the project's records. Each was then tried.
 
 ## R35. etcd on a disk that nodes fill
 
 **Not reproduced.** etcd 3.4, a controller and two nodes of each role shared one file system in memory, of 2 GiB and then of 600 MiB. A client wrote until it had been refused for 40 s.
-The nodes stopped at their [limits](../../docs/sick-nodes.md#full-disks), with never less than 283 and 49 MiB free, and etcd ran on. It also outlived 20 s in which another program took the rest and a write node was killed.
+The nodes stopped at their [limits](../details/sick-nodes.md#full-disks), with never less than 283 and 49 MiB free, and etcd ran on. It also outlived 20 s in which another program took the rest and a write node was killed.
 That second part proves little, as etcd allocates its log 64 MiB ahead. So the runbook still gives etcd a file system of its own. Filling etcd's quota was not tried again.
 
 ## R35. No failover without the control plane

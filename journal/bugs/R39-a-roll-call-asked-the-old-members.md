@@ -1,5 +1,7 @@
 # R39. A roll call asked members that the owner had replaced
 
+Area: scans. Kind: bug. State: fixed.
+
 **Found by** a model reading the project's records.
 
 **How it showed.** In a test of the log: an owner that stays activates an epoch with two new members, and no controller records it. Every confirmation for a scan across shards then fails.

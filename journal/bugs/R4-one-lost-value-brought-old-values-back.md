@@ -1,5 +1,7 @@
 # R4. One lost value brought hundreds of other keys' old values back
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** a model reading the project's records, and shown on real processes by a model testing the core.
 
 **How it showed.** One hand-off overwrote 200 keys, deleted 200, and added one large value, whose file was then lost on both holders. After the salvage the 200 read old and the 200 were back.

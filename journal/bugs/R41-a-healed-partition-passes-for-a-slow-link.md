@@ -1,5 +1,7 @@
 # R41. A healed partition passed for a slow link
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model reading the project's records, and then shown on real processes.
 
 **How it showed** in 0.2.0. A write node was cut off for 6 s. Once healed, it was named `slow-link` for 27 s, and had

@@ -1,5 +1,7 @@
 # R42. A torn first chunk of 0.1.0 counted as damage
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model reading the project's records. It had only been reasoned about.
 
 **Cause.** A file with no sound chunk of version 1 was read as version 2, where its sectors have wrong stamps. The node stopped vouching after a mere power cut.

@@ -1,5 +1,7 @@
 # R43. A container's restart while etcd was lost stopped its host's other nodes
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model reading the project's records, and then shown on real processes.
 
 **How it showed.** Each host ran three containers. etcd lost its data, and one container restarted and reported first. The two others of its host exited with "it shares a kernel with merge-1".

@@ -1,5 +1,7 @@
 # R44. A hung disk hung a controller that had a new folder
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model reading the project's records.
 
 **How it showed.** A controller on an empty folder reached etcd while its disk hung. `/health` gave no answer, and a dead owner's shards stayed down.

@@ -1,5 +1,7 @@
 # R45. A node without direct I/O joined, and then stopped
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model reading the project's records, and then shown on real processes.
 
 **How it showed** in 0.2.0. A write node whose folder was on ramfs joined, stopped at its first log write, and stayed in

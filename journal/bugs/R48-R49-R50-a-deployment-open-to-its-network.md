@@ -1,5 +1,7 @@
 # R48, R49, R50. The runbook's deployment was open to its network
 
+Area: security. Kind: bug. State: fixed in part.
+
 **Found by** a model reading the project's records.
 
 **How it showed.** The runbook's etcd took writes from anyone, and its cluster ran in the clear. Another page said how to close both, but turning TLS on later takes a stop of the whole cluster, so the

@@ -1,5 +1,7 @@
 # R5. A changed byte in a log of 0.1.0 passed for a torn write
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model reading the project's records, and shown on real processes by one testing the core.
 
 **How it showed.** 0.1.0 acknowledged a `SET` and was stopped. One byte of the backup's copy changed, and the owner's disk was lost. After the upgrade `GET` gave the old value.

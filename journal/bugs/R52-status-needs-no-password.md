@@ -1,5 +1,7 @@
 # R52. Status needs no password, and is built on the leader's loop
 
+Area: security. Kind: bug. State: fixed.
+
 **Found by** a model reading the project's records, which said that building status runs the balancer.
 
 **What was checked,** by reading. It does not, and did not in 0.2.0: `Leader::Look` only asks `Balancer::Behind`, which compares each shard's readiness with what the balancer last saw and moves nothing. A document is kept for 0.1 ms for each node, up to 400 ms.

@@ -1,5 +1,7 @@
 # R53. Clients that stall on their slot map hold up the others
 
+Area: speed. Kind: bug. State: fixed.
+
 **Found by** a model reading the project's records, and then shown on real processes.
 
 **How it showed** in 0.2.0. 400 clients asked one node for a map of 163 kB, and did not read it. The next client waited

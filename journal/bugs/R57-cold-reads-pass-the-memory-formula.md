@@ -1,5 +1,7 @@
 # R57. Cold reads take a holder far past the formula for memory
 
+Area: speed. Kind: bug. State: fixed.
+
 **Found by** a model reading the project's records, and then shown on real processes.
 
 **How it showed** in 0.2.0. Two clients each pipelined 1,000 `MGET`s of 32 small deep keys, whose files were not in the

@@ -1,5 +1,7 @@
 # R6. `tercet bench` destroyed real values that its sample missed
 
+Area: tools. Kind: bug. State: fixed.
+
 **Found by** a model reading the project's records, and shown by a model testing the core.
 
 **How it showed.** Meters 1 to 50 held 200 real values. `tercet bench --meters=1000 --threads=1` overwrote all of them, and exited with 0.

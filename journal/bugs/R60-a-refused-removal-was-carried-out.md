@@ -1,5 +1,7 @@
 # R60. A refused removal was carried out after etcd went back
 
+Area: control. Kind: bug. State: fixed.
+
 Found by a model reading the project's records.
 
 **How it showed.** etcd returned to a time when a backup was draining. The other backup had been removed since, so the only one left gave up all its shards.

@@ -1,5 +1,7 @@
 # R61. "Stock clients work unchanged" had more exceptions
 
+Area: gateway. Kind: bug. State: fixed in part.
+
 **Found by** a model reading the project's records.
 
 | What showed | Cause | Now |

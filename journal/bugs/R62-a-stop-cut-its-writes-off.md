@@ -1,5 +1,7 @@
 # R62. An orderly stop that could not hand over cut its writes off
 
+Area: control. Kind: bug. State: fixed.
+
 Found by a model reading the project's records.
 
 **How it showed.** With the controller stopped, a write node got SIGTERM under load. It took writes for 4 s and exited, and every connection lost writes in flight with no answer. Libraries repeat such writes.

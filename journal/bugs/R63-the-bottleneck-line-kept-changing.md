@@ -1,5 +1,7 @@
 # R63. The `Bottleneck` line kept changing under steady load
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model reading the project's records, and then shown on real processes.
 
 **How it showed.** Three write nodes, two merge nodes and two backups took 40,000 writes/s on four cores. In 200 s the line changed 19 times among seven forms, and "Add write nodes" came and went five times.

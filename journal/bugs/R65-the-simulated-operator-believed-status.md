@@ -1,5 +1,7 @@
 # R65. The simulator's operator salvaged on status's word alone
 
+Area: testing. Kind: bug. State: fixed.
+
 **Found by** a model reading the project's records.
 
 **How it showed.** It did not. A shard that blamed a lost disk though none was lost would have been salvaged, and its seed would have passed.

@@ -1,5 +1,7 @@
 # R67. Seeds waited longer after a lost disk than status asked for
 
+Area: testing. Kind: bug. State: fixed in part.
+
 **Found by** a model reading the project's records.
 
 **How it showed.** No seed had found D1 or D2. The simulated operator waited 3 s after the node's return, and for `healthy` with every node up. A comment said why: health alone proved nothing.

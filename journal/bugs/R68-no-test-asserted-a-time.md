@@ -1,5 +1,7 @@
 # R68. No test asserted how long a recovery takes
 
+Area: testing. Kind: bug. State: fixed.
+
 **Found by** a model reading the project's records.
 
 **How it showed.** It did not. The fault suite waited up to 90 s for what should take one, and most of its tests accepted any error. Seeds demanded progress only once all faults had ended, and allowed 90 s.

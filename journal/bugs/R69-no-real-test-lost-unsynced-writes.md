@@ -1,5 +1,7 @@
 # R69. No test of real processes checked the syncs
 
+Area: testing. Kind: bug. State: fixed.
+
 **Found by** a model reading the project's records.
 
 **How it showed.** It did not. A killed process loses no write, so `src/posix` could have skipped every sync and passed `make test`.

@@ -1,5 +1,7 @@
 # R71. The bound for naming a thin link holds on most seeds only
 
+Area: testing. Kind: bug. State: open.
+
 **Found by** a model reading the project's records. **Narrowed:** the node no longer gets its shards back, but its link is still named late.
 
 **How it shows.** `ThinLink.*` demands that a flooded node is named within 6 s, on eight seeds. We ran 120. Two fail, with the name after 7.9 and 9.6 s. In the first of them the node has no duty after 8 s, and in the second after 11 s.

@@ -1,5 +1,7 @@
 # R72. The model of the epoch change left out the hard cases of two members
 
+Area: testing. Kind: bug. State: fixed.
+
 **Found by** a model reading the project's records.
 
 **Cause.** `models/epoch.pml` had found a fork when owners began to activate epochs themselves, and had been narrowed to epochs of three members. The fork was real: it is [O13](O13-two-members-waived-in-turn.md)'s.

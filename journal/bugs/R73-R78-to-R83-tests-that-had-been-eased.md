@@ -1,5 +1,7 @@
 # R73, R78 to R81, R83. Tests that had been eased after a failure
 
+Area: testing. Kind: bug. State: fixed.
+
 **Found by** a model reading the project's records. None of the stricter tests found a bug in the product.
 
 | Entry | What had been given up | Now |

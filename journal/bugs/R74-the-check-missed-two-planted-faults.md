@@ -1,5 +1,7 @@
 # R74. `tercet check` missed two planted faults
 
+Area: testing. Kind: bug. State: fixed in part.
+
 **Found by** a model reading the project's records.
 
 **How it showed.** Before 0.1.0, runs of 70 s passed with a scan that ignored conflicts, and with a backup that trusted its proof for 2.5 s.

@@ -1,5 +1,7 @@
 # R75. Random seeds missed some planted faults
 
+Area: testing. Kind: bug. State: open.
+
 **Found by** a model reading the project's records. **Still open,** for all but the clock.
 
 **How it showed.** Seeds passed with five fences taken out (150 seeds), with one of two forks under a forgetful etcd (400), and with a node on its own wall clock (120). Scripts caught each.

@@ -1,5 +1,7 @@
 # R76. The simulator's disk was kinder than a real one
 
+Area: testing. Kind: bug. State: fixed.
+
 **Found by** a model reading the project's records.
 
 **How it showed.** It did not: the seeds could not reach these paths. Making a folder never failed, a failed sync was never a lack of room, and a removed file freed its room while it was still open.

@@ -1,5 +1,7 @@
 # R77. The test of memory met no fault, and that of overload allowed twice the debt limit
 
+Area: testing. Kind: bug. State: fixed.
+
 **Found by** a model reading the project's records.
 
 **How it showed.** `test_memory.py` ran for 3 s at a time on a sound cluster, so no backlog that the formula allows ever formed, and one with no bound would have passed. `test_overload.py` took debt as bounded up to twice its limit.

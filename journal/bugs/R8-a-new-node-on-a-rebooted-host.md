@@ -1,5 +1,7 @@
 # R8. A new node on a rebooted host counted as a second machine beside that host's nodes that were down
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model reading the project's records.
 
 **How it showed.** It was reasoned: after a host of containers reboots, a new node that starts first has a kernel that no listed node has.

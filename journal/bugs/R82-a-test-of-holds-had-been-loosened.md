@@ -1,5 +1,7 @@
 # R82. A test of scans under writes had been loosened, and others had a new set-up
 
+Area: testing. Kind: bug. State: fixed.
+
 **Found by** a model reading the project's records. No wrong answer is known from it.
 
 **How it showed.** `Scans.OneEndsThoughWritesIntoItsRangeNeverPause` once demanded that its one scan put off a commit. When flushes became rarer that failed, and the test was changed to five scans, of which any one had to.

@@ -1,5 +1,7 @@
 # R84. Five older tests had never been seen to fail
 
+Area: testing. Kind: bug. State: fixed in part.
+
 **Found by** a model reading the project's records. They belong to fixes of 0.2.0, and were never run against 0.1.0.
 
 **What we did.** Most are tests of the simulator, which can't run a released program. So each fix was taken out of today's code.

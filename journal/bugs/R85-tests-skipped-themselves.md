@@ -1,5 +1,7 @@
 # R85. Tests skipped themselves, and the run still passed
 
+Area: testing. Kind: bug. State: fixed.
+
 **Found by** a model reading the project's records.
 
 **How it showed.** It had not yet. The tests of slow links, of what a packet capture shows, of the current redis-py and of

@@ -1,5 +1,7 @@
 # R86. A node that was removed in a cluster's first minute came back by name
 
+Area: control. Kind: bug. State: fixed.
+
 Found by a model reading the project's records.
 
 **How it showed.** One of the first nodes was removed, and etcd was emptied. Status listed it again, down.

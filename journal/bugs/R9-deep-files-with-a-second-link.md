@@ -1,5 +1,7 @@
 # R9. A copy of the deep files that was made with hard links changed afterwards
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** a model reading the project's records. A model testing the core showed it for the log's segments, which have their own fix.
 
 **How it showed.** A file that a merge has replaced stays for 5 s as a spare, and a new file is written over it. A copy made with `cp -al` shares the inode, and so got the new content under the old name.

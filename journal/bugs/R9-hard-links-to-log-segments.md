@@ -1,5 +1,7 @@
 # R9. A copy of the log made with hard links changed afterwards
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model reading the project's records, and shown by one testing the core. This page is about the log's segments.
 
 **How it showed.** After `cp -al` of a stopped backup's folder and 15 s of writes, seven of the copy's 13 files had changed.

@@ -1,5 +1,7 @@
 # A rebuild flooded thin links and never finished
 
+Area: storage. Kind: bug. State: fixed in part.
+
 **Found by** `benchmarks/rebuild.py spread --backups 6 --link-mb 5`. **Fixed.** No answer was wrong.
 
 **How it showed.** Round trips stood at the 50 ms from which these links drop packets. Backups were found down, their shards were copied again, and after 40 s only 15 of 256 were fully copied.

@@ -1,5 +1,7 @@
 # A write that came before the node's first map entered the wrong shard
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** the sweep, in 2 of 500 seeds with thin links and restarts, before any release. **Fixed.**
 
 **How it showed.** A scan returned one key twice. An acknowledged write had gone into shard 0, where no `GET` of its key looks, so it was lost, and its row could never be overwritten or deleted.

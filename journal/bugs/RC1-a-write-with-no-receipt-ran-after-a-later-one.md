@@ -1,5 +1,7 @@
 # RC1. A write with no receipt ran after a later one
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** reasoning about [receipts](../receipts.md), and then in the simulator. **Fixed** before any release had it.
 
 **How it shows.** A client pipelines `APPEND k earlier` and `SET k later` through a gateway. The owner has a users file that the others have yet to get, denies the first and applies the second. It dies before its replies arrive.

@@ -1,5 +1,7 @@
 # RC2, RC4, ST1. Steps back that raised no doubt in time
 
+Area: time. Kind: bug. State: fixed.
+
 **Found by** a model that tried the first fix of [PC1](PC1-a-step-back-deleted-keys-with-future-deadlines.md), on real processes. **Fixed.**
 
 | Id | How it showed | Cause |

@@ -1,5 +1,7 @@
 # RD1. A walk missed keys after a switch to fewer shards
 
+Area: scans. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. From 16 shards to 8, a `SCAN` walk ended with no error and missed 2,701 of 8,000 keys.
 
 **Cause.** A cursor held a shard's number, which the new gateway read by the new count.

@@ -1,5 +1,7 @@
 # RD4. A walk over two gateways went round for ever
 
+Area: scans. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. A pool took three connections to two gateways in turn. After 5,000 pages the walk had given 200 of 4,000 keys, and no error.
 
 **Cause.** One known cursor cleared the count of fresh starts, though the next start undid that page too. Our test of [GC1](GC1-GC2-walks-that-never-ended-or-ended-early.md) asserted that.

@@ -1,5 +1,7 @@
 # RD5, RD3, RD6. Scans judged deadlines at the wrong moment
 
+Area: scans. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester of reads. **Fixed.**
 
 | Id | How it showed | Cause | Fix |

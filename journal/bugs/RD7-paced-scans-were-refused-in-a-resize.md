@@ -1,5 +1,7 @@
 # RD7. Paced scans were refused in a resize
 
+Area: scans. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. **Fixed.**
 
 **How it showed.** 10 of 60 scans that waited for their user's rate got `-CLUSTERDOWN` when a node was added. A gateway that was frozen for 11 s likewise refused its requests on waking (TL7).

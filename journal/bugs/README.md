@@ -6,7 +6,7 @@ manual (K). The other letters say only where a tester was looking. The manual's
 
 ## Open
 
-Each page says what was tried, or that nothing was. The [README](../../README.md#known-issues) has the whole list.
+Each page says what was tried, or that nothing was. The [README](../../docs/known-issues.md) has the whole list.
 
 | Id | Page |
 |---|---|
@@ -24,7 +24,7 @@ Each page says what was tried, or that nothing was. The [README](../../README.md
 ## Fixed in part
 
 The case that first showed each of these no longer does, or only a part of it. Its page says what remains. The bugs of stock libraries remain only for direct clients, and R2, R3 and R7 are now
-[assumptions](../../docs/promises.md#assumed-throughout).
+[assumptions](../../docs/promises.md#what-tercet-assumes).
 
 | Id | Page |
 |---|---|

@@ -1,5 +1,7 @@
 # RI1. An import took a replica that had lost its primary
 
+Area: tools. Kind: bug. State: fixed.
+
 **Found by** a model that went through every source that a tool reads, other than archives.
 
 | Source | Before | Now |

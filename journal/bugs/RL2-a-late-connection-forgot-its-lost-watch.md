@@ -1,5 +1,7 @@
 # RL2. A connection that opened late ran a transaction without its watch
 
+Area: gateway. Kind: bug. State: fixed in part.
+
 **Found by** a model acting as tester. **Fixed in part.**
 
 **How it showed.** Ruby's redis 4.8 watched a key, and the gateway stopped or crashed. That library connects again only for its next call, which came 12 s later. Its `EXEC` overwrote another client's `INCRBY`.

@@ -1,5 +1,7 @@
 # RL3. A transaction that only read passed the fence of a lost watch
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. **Fixed.**
 
 **How it showed.** ioredis watched and read a key, and the gateway stopped. Another client changed the key. `MULTI`, `GET`, `EXEC` then succeeded, and so vouched for the first read.

@@ -1,5 +1,7 @@
 # RL4. A gateway's process of 0.4.0 passed for a frozen one
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. It came from [the fix of JL4](JL4-JL5-a-frozen-process-let-repeats-run.md). **Fixed.**
 
 **How it showed.** A TLS gateway was upgraded by a reload, or taken back. For as long as the process of 0.4.0 ran beside the other, each write there waited 2 s and got `-UNCERTAIN`.

@@ -1,5 +1,7 @@
 # RL5. A refused plain write hid a lost watch
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. **Fixed.**
 
 **How it showed.** One connection of a program of ioredis had a watch, and another an open `MULTI`, when the gateway stopped. The second's fence refused the first's heartbeats.

@@ -1,5 +1,7 @@
 # RL6. Many open files slow the search for a sender
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. **Fixed in part.** It is a cost of the fix of [GJ3](GJ3-a-child-passed-for-the-sender.md), and causes no wrong answer.
 
 **How it showed.** Idle programs of the clients' account held 100,000 descriptors. A program was connected over TCP for 1 s, and exited inside `MULTI`. Another program's write to that slot got `-UNCERTAIN`.

@@ -1,5 +1,7 @@
 # RO1, RC3. `tercet salvage` exited with 0 though its shards could not be read
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** two models, one testing the operator's tools and one the core, in the check that [JC5](JC5-a-plain-salvage-waited-for-a-hung-disk.md) added.
 
 **How it showed.** After a power cut, every holder of a shard was away or empty. The shard was stuck on its log first. The salvage freed that, and exited with 0 after 0.3 s.

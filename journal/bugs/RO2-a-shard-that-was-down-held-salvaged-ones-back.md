@@ -1,5 +1,7 @@
 # RO2: A source shard that was down kept a standby from following the salvaged ones
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, on real processes. **Fixed.**
 
 **How it showed.** A salvage freed 4 of 8 shards, and 2 stayed stuck. The standby got none of the 4's later writes, though they were archived. When the source was lost, `promote --take-over` never ended, and `--now` lost them.

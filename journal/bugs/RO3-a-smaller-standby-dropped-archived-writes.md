@@ -1,5 +1,7 @@
 # RO3: A take-over by a standby with fewer shards dropped archived writes
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, on real processes. **Fixed.**
 
 **How it showed.** Four of a source's 8 shards were down, and the others archived their writes. A standby of one shard took over with success, and had none of those.

@@ -1,5 +1,7 @@
 # RO4. While a shard lagged, one missing base let the last readable second expire
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model that tried [SW9's fix](SW9-a-lagging-shard-left-no-second-to-read.md). **Fixed.**
 
 **How it showed.** One shard had been down for longer than `--keep-for`. Another's oldest base was moved out of the place for 5 s, and put back. The archive then had no second that could be read, in 3 of 3 runs.

@@ -1,5 +1,7 @@
 # RO5: A take-over that was refused at once still fenced the source
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, on real processes. **Fixed.**
 
 **How it showed.** Only some slots of a standby followed. `promote --take-over` was refused, but the follower left its fence, so neither site took writes.

@@ -1,5 +1,7 @@
 # RS1. A standby emptied itself after a hole in the archive
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** the model that built the standby, before its release, and shown in the simulator by another.
 
 After a hole, the follower emptied the affected shards and loaded them again. If the place was lost meanwhile, the standby had destroyed the last copy of the data, and `promote --now` was refused. A site in trouble is just what makes holes.

@@ -1,5 +1,7 @@
 # RS2. A follower skipped writes after its source's clocks were set back
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model that read the follower's code before its release, and then shown in the simulator.
 
 A standby's only cursor was its time of day. When the source's clocks are set back, its archive begins new chains, which repeat seconds that the standby has passed.

@@ -1,5 +1,7 @@
 # RS3. Two commands that restored the same second mixed two bases
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model that read the loader's code before its release, and then shown in the simulator.
 
 Two commands may load the same second, as when followers repeat each other. Each took the shard's count of loaded runs as its place in its own base.

@@ -1,5 +1,7 @@
 # A deposed controller renewed the owners' leases for ever
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model that reviewed 0.4.0 against what etcd really guarantees. **Fixed.**
 
 **How it showed.** A rack with two write nodes, the leading controller and etcd's leader was cut off, and that etcd's syncs hung. The owners' leases stayed full

@@ -1,5 +1,7 @@
 # RV2: A copy of a cluster wrote into the original's archive
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, on real processes.
 
 ## How it showed

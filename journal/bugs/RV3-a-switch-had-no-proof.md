@@ -1,5 +1,7 @@
 # RV3: `demote` and `promote` succeeded, and writes were lost
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, on real processes.
 
 ## How it showed

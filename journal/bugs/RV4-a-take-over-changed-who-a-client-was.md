@@ -1,5 +1,7 @@
 # RV4. A take-over turned logged-in users into the default user
 
+Area: security. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. 300 users were logged in on two threads, and a gateway with one thread took over. 45 connections then read a key that had given them `-NOPERM`. A second tester found it again (TL8).
 
 **Cause.** A thread kept at most 256 logins, which no page said. Past that the search gave nothing, and the connection fell back to the anonymous login.

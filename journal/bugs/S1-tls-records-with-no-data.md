@@ -1,5 +1,7 @@
 # S1. A stranger who kept asking to renegotiate TLS froze the node
 
+Area: security. Kind: bug. State: fixed.
+
 **Found by** a model testing what one client can do to a node.
 
 **How it showed.** A TLS 1.2 connection with no password repeated its ClientHello for 8 s. Another client's `PING` waited 8 s, the node grew by 170 MiB, and it was found down.

@@ -1,5 +1,7 @@
 # S10. A legal page of millions of deep keys was asked for again and again
 
+Area: scans. Kind: bug. State: fixed.
+
 **Found by** a model testing what one client can do to a node.
 
 **How it showed** in 0.2.0. One tag had 2.45 million tiny deep keys, versioned in nanoseconds, and its `PREFIX` was just

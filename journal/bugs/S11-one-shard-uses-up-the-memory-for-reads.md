@@ -1,5 +1,7 @@
 # S11. Large reads of one shard used up their node's memory for reads
 
+Area: speed. Kind: bug. State: fixed.
+
 It came with the budget for reads of [S6](S6-conditional-writes-over-large-deep-values.md) and [S9](S9-large-reads-get-a-false-clusterdown.md). No answer is wrong.
 
 **Found by** a model testing that budget.

@@ -1,5 +1,7 @@
 # S13. A hand-off took a long scan's snapshot away
 
+Area: scans. Kind: bug. State: fixed.
+
 **Found by** a model testing the change that reads ranges in steps ([S4](S4-one-big-scan-gets-a-node-failed-over.md)), which caused it. No release has it.
 
 **How it showed.** With a trickle of writes outside the range and `hand_off_after=2s`, 17 of 24 scans of 2.4 million keys failed on a

@@ -1,5 +1,7 @@
 # S14. During an upgrade, a small page was refused as larger than 64 MiB
 
+Area: scans. Kind: bug. State: fixed.
+
 **Found by** a model testing the change that reads ranges in steps ([S4](S4-one-big-scan-gets-a-node-failed-over.md)), which caused it. No release has it.
 
 **How it showed.** A new node owned 50,000 tiny keys, and a node of 0.2.0 owned five values of 14 MiB that came after them.

@@ -1,5 +1,7 @@
 # S2. A burst of TLS handshakes got a healthy node found down
 
+Area: security. Kind: bug. State: fixed.
+
 **Found by** a model testing what one client can do to a node.
 
 **How it showed.** 3,000 clients began a handshake together. Each cost about 2 ms, another client's `PING` waited 6 s, and the node was found down.

@@ -1,5 +1,7 @@
 # S20. A node with few but large requests was taken to be short of CPU
 
+Area: control. Kind: bug. State: fixed.
+
 No answer was wrong, and no request was refused.
 
 **Found by** a model testing what one client can do to a node, which saw a shard move once. Another model then repeated it.

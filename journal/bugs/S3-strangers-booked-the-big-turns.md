@@ -1,5 +1,7 @@
 # S3. A stranger could book all the turns for big commands
 
+Area: security. Kind: bug. State: fixed.
+
 **Found by** a model testing what one client can do to a node.
 
 **How it showed.** 2,000 times, a stranger sent one line of 8,000 words and hung up. An authenticated `MGET` of 5,000 keys then took 31 s on an idle node.

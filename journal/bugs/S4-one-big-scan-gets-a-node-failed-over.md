@@ -1,5 +1,7 @@
 # S4. One big scan got a healthy node failed over
 
+Area: scans. Kind: bug. State: fixed.
+
 **Found by** a model testing what one client can do to a node.
 
 **How it showed** in 0.2.0. One `PREFIX {` returned 2.5 million small keys of 50 tags, a legal reply of 52 MiB. Another

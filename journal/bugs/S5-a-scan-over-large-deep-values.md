@@ -1,5 +1,7 @@
 # S5. One scan over large deep values took gigabytes on every holder
 
+Area: scans. Kind: bug. State: fixed.
+
 **Found by** a model testing what one client can do to a node.
 
 **How it showed** in 0.2.0. Forty tags had 15 values of 4 MiB each in the deep levels. `PREFIX { LIMIT 15` took 0.6 to

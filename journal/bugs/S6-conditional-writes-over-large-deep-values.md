@@ -1,5 +1,7 @@
 # S6. Conditional writes over large deep values take gigabytes on every holder
 
+Area: speed. Kind: bug. State: fixed.
+
 **Found by** a model testing what one client can do to a node.
 
 **How it showed** in 0.2.0. A pipeline of 12 kB, with 200 `SET IFEQ` on deep values of 16 MiB, took 1 to 2.3 GiB on each

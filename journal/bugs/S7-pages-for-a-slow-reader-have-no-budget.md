@@ -1,5 +1,7 @@
 # S7. Pages that waited for a slow reader were charged to no budget
 
+Area: scans. Kind: bug. State: fixed.
+
 **Found by** a model testing what one client can do to a node.
 
 **How it showed** in 0.2.0. One client pipelined 700 one-tag `PREFIX` of 3 MB each, and did not read for 5 s. The owner

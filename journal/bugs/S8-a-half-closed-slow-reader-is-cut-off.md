@@ -1,5 +1,7 @@
 # S8. A slow reader that has half-closed loses the end of its reply
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model testing what one client can do to a node.
 
 **How it showed** in 0.2.0. A client sent a `GET` of 16 MiB, shut its sending side, and read steadily at 40 KiB/s. The

@@ -1,5 +1,7 @@
 # S9. Pipelined reads of large values get a false `-CLUSTERDOWN`
 
+Area: speed. Kind: bug. State: fixed.
+
 **Found by** a model testing what one client can do to a node.
 
 **How it showed** in 0.2.0. One client pipelined 1,000 `GET`s of deep values of 4 MiB, and read at once. Up to 224 got

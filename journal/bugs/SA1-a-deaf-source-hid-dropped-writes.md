@@ -1,5 +1,7 @@
 # SA1: A standby with fewer shards said that it had all that was archived
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, on real processes. **Fixed.**
 
 **How it showed.** Half the shards of a source of release 0.4.0 were down, and the others archived writes. The take-over was refused since the source heeds no fence, with the words that the standby has all that was archived. The `--now` that it advised dropped those writes.

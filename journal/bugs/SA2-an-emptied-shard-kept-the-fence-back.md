@@ -1,5 +1,7 @@
 # SA2: A shard that a salvage had emptied kept a late fence back
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, on real processes. **Fixed.**
 
 **How it showed.** A standby took over with `--now` while no follower ran. Before or after that, a salvage emptied some of its shards. The next follower failed and left no fence, so both sites took writes.

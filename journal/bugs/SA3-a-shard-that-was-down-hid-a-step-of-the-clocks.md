@@ -1,5 +1,7 @@
 # SA3: A standby stopped following sound shards if the clocks were set back while another was down
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, on real processes. **Fixed.**
 
 **How it showed.** Four of a source's 8 shards were down when its clocks were set back an hour and confirmed. The standby got none of the others' later writes, and a take-over with `--now` lost them.

@@ -1,5 +1,7 @@
 # SA4: A second mixes shards from before and after the clocks were set back
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, on real processes. **Fixed** in 0.6.0.
 
 **How it shows.** An archive was ten seconds old when half the shards went down. The clocks were then set back 40 s. An export and a restore succeeded with the old state of those shards, and the others' state of 40 s later.

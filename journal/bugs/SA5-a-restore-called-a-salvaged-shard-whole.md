@@ -1,5 +1,7 @@
 # SA5: A restore that was run again called a salvaged shard whole
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model that tested the archive on real processes. **Fixed.**
 
 **How it showed.** A standby lost most of its disks and was salvaged. The same `restore --standby` then exited with 0 and said that the cluster held the state, while one shard read as empty.

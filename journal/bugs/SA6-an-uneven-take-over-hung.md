@@ -1,5 +1,7 @@
 # SA6: A take-over into fewer shards hung in place of its refusal
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, on real processes. **Fixed** by a refusal.
 
 **How it showed.** Half a source's shards were down. The others took 400 MiB, or had been freed by a salvage. A standby of one shard waited for ever to take over, and advised only `--now`, which dropped those writes.

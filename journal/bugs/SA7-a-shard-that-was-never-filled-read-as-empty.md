@@ -1,5 +1,7 @@
 # SA7: After a salvage, a shard that was never filled read as empty
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model that tested the archive on real processes. **The wrong answer is fixed. The refusal stays.**
 
 **How it showed.** One range of a restore by `--slots` was filled, and then disks were lost. After `salvage --accept-loss`, emptied shards of the other range answered nil in place of `-LOADING`. The restore of that range was refused, with no word on how to fill its other shards.

@@ -1,5 +1,7 @@
 # SA8: A frozen owner forgot its receipts as it woke
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model that tested imports on real processes. **Fixed.**
 
 **How it showed.** Write nodes and backups were frozen for 35 to 45 s during an import. In four of eight runs it stopped with thousands of rows in doubt, though it should wait out a minute.

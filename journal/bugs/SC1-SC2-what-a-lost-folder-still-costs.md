@@ -1,5 +1,7 @@
 # SC1, SC2. A gateway that has lost its folder can miss a crash, or see one that does not concern it
 
+Area: gateway. Kind: bug. State: open.
+
 **Found by** a model acting as tester. **Open.** [The design](../a-new-folder.md) says what was tried, and `tests/known/test_sidecars.py` shows both.
 
 **SC1, a repeat runs.** A folder that returns to an earlier state in place is believed. A gateway on loopback is matched only by its port and network namespace, so one that a proxy finds elsewhere is a stranger. Nodes know no gateway of 0.5.0, and forget any after 15 minutes.

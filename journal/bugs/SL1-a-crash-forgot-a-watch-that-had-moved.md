@@ -1,5 +1,7 @@
 # SL1. A crash forgot a watch that had been handed over
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. **Fixed.**
 
 **How it showed.** Ruby's redis 4.8 watched a key. The gateway was reloaded and then killed, or killed in the second of its orderly stop. 13 s later the transaction ran, and overwrote another client's `INCRBY`.

@@ -1,5 +1,7 @@
 # SL2. The rest of a `MULTI` ran alone on a connection that opened late
 
+Area: gateway. Kind: bug. State: fixed in part.
+
 **Found by** a model acting as tester. **Fixed,** save for the cases of RL2.
 
 **How it showed.** Ruby's redis 4.8, with `multi` and no block, queued a `SET`. The gateway was restarted, and the program's next `SET` came 13 s later on a new connection. Only that one was stored.

@@ -1,5 +1,7 @@
 # SL3. A transaction with no key passed the fence of a lost watch
 
+Area: gateway. Kind: bug. State: fixed in part.
+
 **Found by** a model acting as tester. **Fixed.**
 
 **How it showed.** A library lost its watch in a stop, and another client changed the key. `MULTI`, `EXEC` then succeeded, and so vouched for reads that were out of date.

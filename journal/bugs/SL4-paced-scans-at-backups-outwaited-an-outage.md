@@ -1,5 +1,7 @@
 # SL4. Paced scans at backups outwaited an outage
 
+Area: scans. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, before any release had it. **Fixed.**
 
 **How it showed.** All write nodes were frozen for 45 s. A user with a scan rate who read from backups got no reply until the thaw, where the deadline promises an error.

@@ -1,5 +1,7 @@
 # SL5. A client that never rested stayed refused
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, before any release had it. **Fixed.**
 
 **How it showed.** A client connected in the ten seconds after a crash or a stop, and always had a command under way. Its writes, or its transactions of reads, were refused for minutes, and not once.

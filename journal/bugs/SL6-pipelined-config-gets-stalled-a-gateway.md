@@ -1,5 +1,7 @@
 # SL6. Pipelined `CONFIG GET`s stalled a gateway
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, after [CM8](CM8-one-config-get-felled-a-node.md). While a user with no keys pipelined `CONFIG GET`s of 256 patterns, another client's `PING` waited 1.1 to 1.6 s at a time.
 
 **Cause.** Each costs about 5 ms. A gateway reads up to 2 MiB of a connection in one turn, and no window limits the commands that it answers itself.

@@ -1,5 +1,7 @@
 # SL7. An older etcd opened a controller's metrics again
 
+Area: security. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. `open_metrics` was turned off, and etcd was restored from before that. Controllers showed `/metrics` to strangers until a node reported.
 
 **Cause.** A controller's folder had only the cluster's first settings, so etcd's older value was the latest that it knew.

@@ -1,5 +1,7 @@
 # SL8. A controller that never knew a node purged past it
 
+Area: security. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, after [OP2](OP2-a-purge-passed-a-forgotten-node.md).
 
 **How it showed.** A node joined while one controller was down, and died. Everything then restarted on an empty etcd, with only that controller. The purge succeeded, and the dead node's log had 145 deleted values.

@@ -1,5 +1,7 @@
 # SO1, SV2, SV3. `tercet salvage` failed on a sound cluster, succeeded on a full one, and was called off by a dry run
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** models testing the operator's tools: SO1 on real processes, and the others from reading. No data was at stake. **Fixed.**
 
 | | How it showed | Cause | Fix |

@@ -1,5 +1,7 @@
 # SO3: A place that had lost its label was claimed by another cluster
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, on real processes. **Fixed.**
 
 **How it showed.** The label of one cluster's archive was deleted. `archive start` of a second cluster wrote its own label there and succeeded, and the first cluster's snapshots then counted as foreign.

@@ -1,5 +1,7 @@
 # SP1. A few writes made a long scan of far holders fail
 
+Area: scans. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. **Fixed.**
 
 **How it showed.** With holders 20 ms away, 50 writes a second to another key turned a scan of 2.9 s into `-OVERLOADED`.

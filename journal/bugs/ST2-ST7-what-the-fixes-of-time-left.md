@@ -1,5 +1,7 @@
 # ST2 to ST7. What the fixes of time left, and what they cost
 
+Area: time. Kind: bug. State: fixed in part.
+
 **Found by** a model that tried the fixes of [PC1](PC1-a-step-back-deleted-keys-with-future-deadlines.md), [RC4](RC2-RC4-steps-back-that-raised-no-doubt.md) and QC2 on real processes. ST7 was its guess, which the simulator bore out.
 **ST2, ST3 and ST6 are fixed. ST4, ST5 and ST7 are open,** and are refusals.
 

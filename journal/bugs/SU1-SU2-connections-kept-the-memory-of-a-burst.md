@@ -1,5 +1,7 @@
 # SU1, SU2. Gateways and write nodes kept the memory of every burst
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. Pooled connections each sent one deep pipeline, and then a few writes a second. A gateway with `--memory 256MiB` kept 900 MiB, and a write node nearly three times its formula.
 
 **Cause.** Each connection has a ring as large as its deepest pipeline, which nothing counted. A gateway freed it after a second of silence, and a node never did for a gateway's client.

@@ -1,5 +1,7 @@
 # SU3. A surge got a sound link named as slow
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, with 200 connections that pipelined `INCR` over loopback.
 
 **How it showed.** "merge-2 loses duties: its network link is slow (a round trip takes 110 ms, against 402 us for its peers)". There was no fault.

@@ -1,5 +1,7 @@
 # SV1. A salvage gave up the files of a holder that had come up meanwhile
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, from reading. It was shown in the simulator, and not tried on real processes. **Fixed.**
 
 **How it showed.** The only holder with the files was off when `--accept-loss` was ordered. It came up while the salvage waited for another, which was slow. The salvage then ended without it, and the key read as nil.

@@ -1,5 +1,7 @@
 # SW9: a lagging shard left the archive with no second to read
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a sweep of seeds: `Random/ArchiveSeeds.*/1` with shift 202, at a999a71e. **Fixed.**
 
 **How it showed.** Status named a latest second, and an export said that the archive has no time that can be read.

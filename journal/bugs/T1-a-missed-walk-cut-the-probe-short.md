@@ -1,5 +1,7 @@
 # T1. A walk that missed keys cut the probe short
 
+Area: testing. Kind: bug. State: fixed.
+
 **Found by** the full CI, which failed once in `test_a_rollback_of_every_disk_is_caught`.
 
 **How it showed.** That test rolls every disk back, and expects `tercet check` to find the loss. The probe exited with 1

@@ -1,5 +1,7 @@
 # T2. `verify` passed over a damaged file whose install had yet to commit
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** a model that made the simulator's checks stricter, in one seed of 2,400. It was not shown on real processes, where such a file waits for milliseconds unless its owner is held up.
 
 **How it showed.** Bits flipped in a backup's newest file. A quarter of a second later every verification had passed, and the simulated operator destroyed the merge node's disk. The shard was then stuck on that file.

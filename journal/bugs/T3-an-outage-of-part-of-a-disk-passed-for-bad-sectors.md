@@ -1,5 +1,7 @@
 # T3. An outage of part of a disk passed for bad sectors, and cost the log
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model that tried to break the fix of [X23](X23-read-errors-at-a-start-deleted-the-log.md). Release 0.3.0 has it.
 
 **How it showed.** While each of three members started, reads of its log failed beyond the first 64 KiB, and a second later they worked again. Each member set its segment aside, and every shard was stuck.

@@ -1,5 +1,7 @@
 # T4. A holder that could save no manifest stayed `Healthy`
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** a model that tried to break the fixes of [D6](D6-disk-errors-were-told-to-nobody.md) and [X32](X32-a-write-node-whose-renames-failed.md). Release 0.3.0 has it.
 
 **How it showed.** Every rename in a merge node's `manifests/` failed for 36 s under load. Its log said nothing, and status said `Healthy`. The same happened when all its removals failed.

@@ -1,5 +1,7 @@
 # One legal transaction stopped a shard for good (TC1, TC5)
 
+Area: speed. Kind: bug. State: fixed.
+
 **Found by** a model that tested the core of 0.4.0. **Fixed.**
 
 **How it showed.** A transaction of 60,000 `EXPIRE`s got `-UNCERTAIN`, and its shard then answered `-CLUSTERDOWN` with all nodes up. Restarts and salvages did not help. A `DELPREFIX` beside writers did the same in 2 of 7 runs.

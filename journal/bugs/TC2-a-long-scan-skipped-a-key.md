@@ -1,5 +1,7 @@
 # A long scan skipped a key of its snapshot
 
+Area: scans. Kind: bug. State: fixed.
+
 **Found by** a model that tested the core of 0.4.0, from a lead. **Fixed.**
 
 **How it showed.** `MULTI; SET old gone PX 1; SET new token; EXEC` leaves no moment without one of the keys, yet 12 of 12 long scans returned neither. It took no fault.

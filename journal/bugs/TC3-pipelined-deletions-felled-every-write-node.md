@@ -1,5 +1,7 @@
 # Pipelines of `DELPREFIX` felled every write node in turn
 
+Area: scans. Kind: bug. State: fixed.
+
 **Found by** a model that tested the core of 0.4.0. **Fixed.**
 
 **How it showed.** 20 to 100 clients each sent 1,000 deletions of one key. All three write nodes were found down, and up to 98% of the commands got `-UNCERTAIN`.

@@ -1,5 +1,7 @@
 # Pipelines of `PREFIX` felled every write node in turn
 
+Area: scans. Kind: bug. State: fixed.
+
 **Found by** a model that tested the core of 0.4.0. **Fixed.**
 
 **How it showed.** 30 to 100 clients each sent 1,000 scans of one deep key in one shard. All three write nodes were found down, and up to 85% of the scans failed.

@@ -1,5 +1,7 @@
 # TL1. An old process read behind the new one's writes
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. **Fixed.**
 
 **How it showed.** After a reload, a stop and a start, over 400 of 500 local reads on an old TLS connection missed the last write.

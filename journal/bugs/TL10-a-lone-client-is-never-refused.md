@@ -1,5 +1,7 @@
 # TL10. A client that has a thread to itself is never refused
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. **Fixed.**
 
 **How it showed.** Small pipelines came faster than they were served. Waits grew past 30 s, and nothing was refused.

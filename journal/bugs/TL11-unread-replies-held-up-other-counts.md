@@ -1,5 +1,7 @@
 # TL11. Unread replies held up other counts
 
+Area: scans. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. **Fixed.**
 
 **How it showed.** `DBSIZE` took 19 s while another client of that login read no replies.

@@ -1,5 +1,7 @@
 # TL12. A switch of sites dropped the guard after a crash
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. **Fixed.**
 
 **How it showed.** A gateway was restarted in front of the promoted standby, and ioredis's `EXEC` ran without its watch.

@@ -1,5 +1,7 @@
 # TL3. A user of backups was refused for good
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. **Fixed.**
 
 **How it showed.** After one `-UNCERTAIN`, a `backups-only` user's reads of that slot got `-NOPERM`.

@@ -1,5 +1,7 @@
 # TL4. A reload undid `CLIENT KILL`
 
+Area: gateway. Kind: bug. State: fixed in part.
+
 **Found by** a model acting as tester. A connection that was killed within a second before a reload went on in the new process.
 
 **Cause.** An idle connection noticed the kill only at its next tick, and was handed over first.

@@ -1,5 +1,7 @@
 # TL6. A gateway's threads never learnt the other nodes
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. After the node named in `--cluster` had gone, six of eight new connections got `-CLUSTERDOWN`, for good.
 
 **Cause.** Only an accepted login gets the chart, and each thread had its own. A thread also stopped fetching it a minute after its last client.

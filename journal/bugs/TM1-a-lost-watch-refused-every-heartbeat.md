@@ -1,5 +1,7 @@
 # TM1. After one lost watch, every new connection had a transaction with no key refused
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model that tried [SL3's fix](SL3-a-transaction-with-no-key-passed-a-lost-watch.md), which caused it. **Fixed.**
 
 **How it showed.** A gateway restarted while a watch was open. Then redis-py's `pipeline().ping().execute()` got `-UNCERTAIN` on each new connection, in 376 of 376 tries. By the code that lasted ten minutes.

@@ -1,5 +1,7 @@
 # TO1: A backup that woke late set the archive's end back
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, on real processes.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # TO10: `snapshot verify` called a vanished place sound
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, on real processes.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # TO12: A salvaged standby passed for whole
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, on real processes.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # TO13: A slower backup made a hole just after the start
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, on real processes.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # TO2: A failed snapshot turned the archive off
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, on real processes.
 
 ## How it showed

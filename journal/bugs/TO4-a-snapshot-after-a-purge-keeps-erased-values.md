@@ -1,5 +1,7 @@
 # TO4: A snapshot that followed a purge kept the erased values
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, on real processes.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # TO5: One command left two snapshots
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, on real processes.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # TO6: A late base named files that a sweep had taken
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, on real processes.
 
 ## How it showed

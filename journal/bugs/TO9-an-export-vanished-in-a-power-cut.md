@@ -1,5 +1,7 @@
 # A finished export went back to the last one in a power cut
 
+Area: tools. Kind: bug. State: fixed.
+
 **Found by** a model that tested the operator's tools of 0.4.0. **Fixed.**
 
 **How it showed.** `export` replaced a file and succeeded. After a power cut a second later, the file had the earlier export.

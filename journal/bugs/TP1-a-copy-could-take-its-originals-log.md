@@ -1,5 +1,7 @@
 # TP1. A copy of a data folder could start on its original's log
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model following the runbook's trial of a copy, on a node with `--wal-dir`. It was never released.
 
 **How it showed.** We copied a stopped node's data folder, ran `prepare-image --copy`, and started it. It refused, named the original's WAL folder, and said to give that to `--wal-dir`. With that flag it opened the log.

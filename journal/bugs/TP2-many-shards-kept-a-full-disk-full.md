@@ -1,5 +1,7 @@
 # TP2. With many shards, deletions freed a full disk far too late
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** a model checking the promise about full disks against the new [pace of hand-offs](../hand-off-pace.md). It was never released.
 
 **How it showed.** In the simulator, one write node had 512 shards and `hand_off_after` was 5 s. With the merge node's disk full, we deleted a fifth of each of 384 shards. The first space came back after 85 s and the last after 115 s.

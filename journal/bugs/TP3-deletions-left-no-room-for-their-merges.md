@@ -1,5 +1,7 @@
 # TP3. Deletions left a full backup no room for their own merges
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** a model running the tests of full disks with 64 times their shards.
 
 **How it showed.** The only backup had 16 MiB, and 24 MiB were waiting for it in 256 shards. We deleted three keys in four. Two minutes later the backup still held 14 MiB and writes were refused.

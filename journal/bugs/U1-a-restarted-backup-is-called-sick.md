@@ -1,5 +1,7 @@
 # U1. A backup that restarted under load was called sick, and its files moved
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model testing a cluster of 4,096 shards under the rollout mix.
 
 **How it showed** in 0.2.0. At 80,000 writes/s a backup got SIGTERM and was back in 10 s. It was then named

@@ -1,5 +1,7 @@
 # U2. A failover takes a write node's debt past its limit
 
+Area: speed. Kind: bug. State: fixed in part.
+
 **Still open in part.** Deletions are fixed. The debt still passes the limit, and no fix can keep all three promises that meet here.
 
 **Found by** a model testing a cluster of 4,096 shards under the rollout mix.

@@ -1,5 +1,7 @@
 # U3. With thousands of shards, a merge node passed the formula for memory
 
+Area: speed. Kind: bug. State: fixed in part.
+
 **Found by** a model testing a cluster of 4,096 shards under the rollout mix.
 
 **How it showed** in 0.2.0. At 28,000 writes/s, both merge nodes passed their 352 MiB after 210 s with no fault, and one

@@ -1,5 +1,7 @@
 # UC1, UC2, UC6, UC7, UC8, UC11, UC12. Each node trusted its own boot clock
 
+Area: time. Kind: bug. State: fixed in part.
+
 **Found by** a model acting as tester, with a preloaded library that moves both clocks of a process together. **Fixed.**
 
 We had assumed that only wall clocks go wrong. But a time daemon that slews the wall clock slews the boot clock too, by up to 8%, and a faulty clock source makes both leap.

@@ -1,5 +1,7 @@
 # UC10. A failed move to `--wal-dir` kept values that a purge should erase
 
+Area: security. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. The move failed for lack of room, and the node started again without the flag. After a purge, the copied segment still had deleted values.
 
 **Cause.** Only the next move cleared the folder, and no purge looks in one that the node does not name.

@@ -1,5 +1,7 @@
 # UC3. The loss of one of two zones stopped the reads that should go on
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester of the core. No answer was wrong.
 
 **How it showed.** Five nodes of one zone were killed together. Shards whose owner and another member were in the other zone should have answered reads, and often did not.

@@ -1,5 +1,7 @@
 # UC4, TS1. A doubt about the time changed new deadlines, and `confirm-time` could confirm the wrong clocks
 
+Area: time. Kind: bug. State: fixed.
+
 **Found by** `TimeSeeds`, which steps clocks and stops clusters at random, and judges every key by the true time. Six of its first 20 seeds passed. A model acting as tester found UC4 too. **Fixed.**
 
 **UC4, the rest of V13.** A lock of 5 s that was taken while the clocks were a year ahead lived for a year once they were right. After a step of over a day in a running cluster, it was the other way round: `confirm-time` ended such keys at once.

@@ -1,5 +1,7 @@
 # UC5, UC9. Deadlines beside a page refused it, and expiry stretched a scan past its limit
 
+Area: scans. Kind: bug. State: fixed in part.
+
 **Found by** a model acting as tester, from two leads. **UC5 is fixed, and UC9 in part.**
 
 **UC5.** While the time was in doubt, a page of 1,000 keys with no deadline was refused, because the survey that sizes a page reads past its end and met a doubtful key.

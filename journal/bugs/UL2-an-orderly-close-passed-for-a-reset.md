@@ -1,5 +1,7 @@
 # UL2. An orderly close passed for a reset
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. [The sender's fence](../sender-fence.md) caused it, and no release has it.
 
 **How it showed.** With the kernel's table of closed sockets full, and a gateway that looked 0.2 s late, 168 of 205 writes of clients that read their replies were fenced.

@@ -1,5 +1,7 @@
 # UL4. After a cut link, a repeat came before the close
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester.
 
 **How it showed.** The link to a remote Ruby program dropped everything for 7.5 s. Then 8 of 8 counters had been raised twice, with no error.

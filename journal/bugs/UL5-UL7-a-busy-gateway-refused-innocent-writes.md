@@ -1,5 +1,7 @@
 # UL5, UL7. A busy gateway refused innocent writes
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. [The sender's fence](../sender-fence.md) caused both, and no release has them.
 
 | Case | Before | After |

@@ -1,5 +1,7 @@
 # UL6. A frozen earlier process counted twice
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester.
 
 **How it showed.** A TLS client had stayed with the old process, which stood still for 6 s. Its library repeated an `INCR` at the new one, and the old one ran the first on waking.

@@ -1,5 +1,7 @@
 # UL8. Scans of one tag, in a surge with a failover, take write nodes to 2 or 3 GiB
 
+Area: scans. Kind: bug. State: fixed.
+
 **Fixed.**
 
 **Found by** a model acting as tester. The history mix overloaded a cluster on three cores, and a backup and a write node were killed. With 96 MiB of budgets, write nodes took up to 3 GiB, and under 250 MiB with no such scans.

@@ -1,5 +1,7 @@
 # UO1, UO5, UO7: Switches that followed an earlier promotion
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, on real processes, in the fixes of RV3, KN2 and FA1.
 
 | Id | How it showed | Cause | Fix |

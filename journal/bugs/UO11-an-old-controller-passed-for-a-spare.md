@@ -1,5 +1,7 @@
 # UO11. `tercet upgrade` passed over an old controller
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester of the operator's tools.
 
 **How it showed.** A spare controller of 0.4.0 was in the command's `--control`, and in no node's. The upgrade succeeded, and when the leader died, none could lead.

@@ -1,5 +1,7 @@
 # UO2, UO10: The place kept erased data that nothing needed
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, on real processes. **Fixed.**
 
 ## How it showed

@@ -1,5 +1,7 @@
 # UO3, UO4: One request at a time never caught up
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, on real processes.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # UO6. A repeated flag silently dropped all but its last value
 
+Area: tools. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester of the operator's tools.
 
 **How it showed.** `delete --prefix A --prefix B` exited with 0 and left every key of A. `export` left them out, and `verify --without` twice vouched for the wrong disk.

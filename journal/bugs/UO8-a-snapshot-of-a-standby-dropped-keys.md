@@ -1,5 +1,7 @@
 # UO8: A snapshot of a standby dropped keys
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, on real processes.
 
 **How it showed.** A standby served 200 keys, and its snapshot gave 100.

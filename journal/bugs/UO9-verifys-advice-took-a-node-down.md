@@ -1,5 +1,7 @@
 # UO9. The advice of `verify` took a node down
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester of the operator's tools.
 
 **How it showed.** A `--wal-dir` had lost its file `pair`. `verify` said to restart the node, which then refused to start.

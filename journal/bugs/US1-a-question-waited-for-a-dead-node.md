@@ -1,5 +1,7 @@
 # US1. A gateway's question waited for a node that had died
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model reading the gateway. It was known that `INFO all` took the whole deadline just after a write node's death. The cause had a second victim.
 
 **Cause.** A question that names a node waited out trouble as a client's command does. But a command waits for a failover, and no failover brings that node back.

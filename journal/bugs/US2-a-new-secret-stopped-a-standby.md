@@ -1,5 +1,7 @@
 # US2. A change of the secret stopped a standby
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model that followed the manual's three steps on a standby, with its follower running.
 
 **Cause.** `tercet restore` read the secret once, as other commands do, but a follower runs for months. The third step shut it out, and no status had warned of that. The standby then fell behind.

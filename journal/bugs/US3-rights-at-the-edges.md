@@ -1,5 +1,7 @@
 # US3. Rights were wrong at a few edges
 
+Area: security. Kind: bug. State: fixed.
+
 **Found by** a model that set up the manual's accounts, and sent the same commands to a gateway and to a node.
 
 | What happened | Cause | Test |

@@ -1,5 +1,7 @@
 # V1. An owner of 0.2.0 passed for a lost log
 
+Area: log. Kind: bug. State: fixed.
+
 **How it showed** in 0.3.0. After a salvage that lost nothing, the write nodes went back to 0.2.0. Holders logged "the manifest goes back" from a version to the same one,
 and gave up their last whole tree. No loss or wrong answer was seen.
 

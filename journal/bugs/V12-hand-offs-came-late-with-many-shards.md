@@ -1,5 +1,7 @@
 # V12. With a thousand shards, hand-offs came minutes late
 
+Area: speed. Kind: bug. State: fixed.
+
 **Found by** a model that compared the manual with that of 0.3.0.
 
 **How it showed.** With default settings, a write node of 1,024 shards took eight minutes to hand all over, where `hand_off_after` says 30 s. Deleted space came back twice as late.

@@ -1,5 +1,7 @@
 # V13: Keys expired late once fast clocks were put right
 
+Area: time. Kind: bug. State: fixed in part.
+
 **Found by** a model that compared the promises of two releases. **Fixed for every key that is written under right clocks.** The rest follows from [a limit](HW7-HW2-HW12-V13-a-time-in-doubt-was-believed.md) that no program can lift.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # V16. With default settings, memtables took up to 4 GiB
 
+Area: speed. Kind: bug. State: fixed.
+
 **Found by** a model that compared the manual with that of 0.3.0, which promised 256 MiB.
 
 **Cause.** The default [followed the machine](../tops-in-memory.md), for speed. It guessed how many nodes share the machine, and that nothing else does.

@@ -1,5 +1,7 @@
 # V17. Strangers could add lines to status
 
+Area: security. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. It read in the manual that anyone who reaches a node can leave a gateway's note.
 
 **Cause.** A gateway has no secret, so a note proved nothing.

@@ -1,5 +1,7 @@
 # V19. A client that had closed its sending side got `-UNCERTAIN` early
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model that compared the promises of two releases.
 
 **How it showed.** `nc` and the like close their sending side behind their commands. In a failover of over 1 s, their write got `-UNCERTAIN`, where other clients got its true reply.

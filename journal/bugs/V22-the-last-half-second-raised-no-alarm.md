@@ -1,5 +1,7 @@
 # V22. A returning member's last half second was set aside with no alarm
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, who compared the promises of two releases.
 
 **How it showed.** A shard went on without its owner, and lost an acknowledged write. The owner returned, set the record aside, and logged a warning. No alert fired.

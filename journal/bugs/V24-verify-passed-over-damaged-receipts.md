@@ -1,5 +1,7 @@
 # V24: `snapshot verify` passed over damaged receipts
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model that compared the promises with their history.
 
 ## How it showed

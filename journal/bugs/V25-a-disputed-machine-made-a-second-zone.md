@@ -1,5 +1,7 @@
 # V25. A machine whose nodes disagreed made a second zone
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model that compared the promises of two releases.
 
 **How it showed.** Every machine was in `hall-a`, but two of one machine's three nodes were given `hall-b`. Status counted two zones, and a copy on that machine passed for a second zone's.

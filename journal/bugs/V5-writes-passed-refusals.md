@@ -1,5 +1,7 @@
 # V5. Writes passed refusals (also V6, SU4, SU5 and HI3)
 
+Area: gateway. Kind: bug. State: fixed in part.
+
 **Found by** a model acting as tester. **Fixed in part.**
 
 **How it showed.** A `DEL` was applied behind a `SET` of its key that was refused for memory (SU4) or for a full disk (HI3). The end of a long pipeline passed a `-CLUSTERDOWN` at its start (SU5). The history checker had been taught to excuse such cases (V5).

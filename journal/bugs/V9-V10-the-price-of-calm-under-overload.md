@@ -1,5 +1,7 @@
 # V9, V10. A third slow node keeps its duties, and a frozen one is found late
 
+Area: control. Kind: bug. State: open.
+
 **Found by** a model comparing the promises with those of 0.3.0. **V9 is fixed, and V10 is still open.** Both were costs of [rules against overload](../overload.md). For each we tried only to take the rule out.
 
 | Id | How it shows | Without the rule |

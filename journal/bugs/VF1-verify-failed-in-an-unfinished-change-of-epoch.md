@@ -1,5 +1,7 @@
 # VF1. `verify` called a whole log behind while a change of epoch was unfinished
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** CI, where `test_verify_leaves_out_a_machine_whose_nodes_share_a_dead_disk` failed once. On a busy machine it failed in 3 of 30 runs.
 
 **How it showed.** One of two machines died. `tercet verify --without db1` ended with "write-2 is not verified, so keep every disk: it is behind, and some shards do not serve",

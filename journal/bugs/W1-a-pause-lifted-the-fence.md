@@ -1,5 +1,7 @@
 # W1. A pause lifted the fence, and an older pipelined write won
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model testing the answers of a real cluster.
 
 **How it showed.** One pipeline set a key to `old` and then `new`. The first write was refused, and the second arrived late and was accepted. The client

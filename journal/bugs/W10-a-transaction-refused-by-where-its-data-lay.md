@@ -1,5 +1,7 @@
 # W10. A transaction was refused or not by where its data lay
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model testing for wrong answers.
 
 **How it showed.** A `MULTI` had one `INCR`, and an `EXISTS` of 20,000 keys with values of 3,900 bytes. From the memtable it returned `[1, 20000]`. Once the data was deep, it got

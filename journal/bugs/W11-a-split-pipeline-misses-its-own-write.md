@@ -1,5 +1,7 @@
 # W11. With backup reads, a pipeline does not read its own write
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Ended by the [gateway](../what-clients-see-of-the-gateway.md),** and tested there in `tests/clients/gateway/test_libraries.py`. Since 0.6.0 [nodes refuse this library](../libraries-use-gateways.md), and the allowances and tests below are gone.
 
 **Fixed in part.** ioredis gets an error in place of the old value. For redis-py it is **still open**, and no node can fix it.

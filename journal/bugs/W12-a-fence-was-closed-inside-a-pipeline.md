@@ -1,5 +1,7 @@
 # W12. A fenced connection was closed inside a pipeline, and redis-py counted twice
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model testing the clients. It came with the fix of [W1](W1-a-pause-lifted-the-fence.md), and was never released.
 
 **How it showed.** Sixteen threads sent pipelines of 500 `INCR`s while a write node was added and removed. With no fault and no error, 55 to 456 counters rose by 2.

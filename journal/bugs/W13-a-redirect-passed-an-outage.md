@@ -1,5 +1,7 @@
 # W13. `-MOVED` behind `-CLUSTERDOWN` let an older write win
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model reading the fence, and by one testing the clients. It came with the fix of [W9b](W9b-one-shard-made-redis-py-repeat-a-pipeline.md), and was never released.
 
 **How it showed.** An owner was cut off for 5 s. In one pipeline of redis-py, `SET k old` got `-CLUSTERDOWN`, and `SET k new` got `-MOVED`, was followed and succeeded. The caller repeated the first, and `old` won.

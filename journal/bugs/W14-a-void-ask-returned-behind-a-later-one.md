@@ -1,5 +1,7 @@
 # W14. A command whose `-ASK` had become void returned behind a later one
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model reading the fence. It was shown in a unit test, and not on real processes. It came with the fix of [W1](W1-a-pause-lifted-the-fence.md), and was never released.
 
 **How it showed.** Writes A and B get `-ASK`. The slot leaves again, so A's repeat gets `-MOVED`, and comes back. A new write C gets `-ASK`. B's repeat then got a second `-ASK`, and so was applied after C.

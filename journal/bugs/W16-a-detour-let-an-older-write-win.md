@@ -1,5 +1,7 @@
 # W16. A cut-off node's detour let a pipeline's older write win
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model testing the fixes of the clients' bugs. It came with the fix of [C10](C10-clients-never-left-a-cut-off-owner.md), and was never released.
 
 **How it showed.** An owner was cut off for 6 s, and not replaced. One pipeline of redis-py set 100 keys to `old` and then to `new`. The first 30 writes failed with "TTL exhausted", and the others succeeded. The caller repeated the 30, and `old` won.

@@ -1,5 +1,7 @@
 # W17. redis-py goes on past a repeat that failed, and an older write can win
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Ended by the [gateway](../what-clients-see-of-the-gateway.md),** and tested there in `tests/clients/gateway/test_libraries.py`. Since 0.6.0 [nodes refuse this library](../libraries-use-gateways.md), and the allowances and tests below are gone.
 
 **Still open.**

@@ -1,5 +1,7 @@
 # W18. Threads that share a redis-py client split a pipeline, and an older write wins
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Ended by the [gateway](../what-clients-see-of-the-gateway.md),** and tested there in `tests/clients/gateway/test_libraries.py`. Since 0.6.0 [nodes refuse this library](../libraries-use-gateways.md), and the allowances and tests below are gone.
 
 **Still open.** The cause is in the library, and release 0.2.0 shows it too.

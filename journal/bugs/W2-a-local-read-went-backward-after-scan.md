@@ -1,5 +1,7 @@
 # W2. `READONLY LOCAL` went backward after `SCAN`
 
+Area: scans. Kind: bug. State: fixed.
+
 **Found by** a model testing the backups.
 
 **How it showed.** On a backup that its map did not list yet, `SCAN` showed a new key and the next `GET` answered nil, for about 260 of 300 keys.

@@ -1,5 +1,7 @@
 # W20. After a connection ends, ioredis scatters a burst, and an older write wins
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Ended by the [gateway](../what-clients-see-of-the-gateway.md),** and tested there in `tests/clients/gateway/test_libraries.py`. Since 0.6.0 [nodes refuse this library](../libraries-use-gateways.md), and the allowances and tests below are gone.
 
 **Fixed in part.** The node no longer closes inside a burst. What the library does after any close is **still open**.

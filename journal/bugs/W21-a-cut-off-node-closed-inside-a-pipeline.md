@@ -1,5 +1,7 @@
 # W21. A node that was cut off closed a pipeline of redis-py in the middle, and it counted twice
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model reading the fence. It came with the fix of [C10](C10-clients-never-left-a-cut-off-owner.md), and was never released.
 
 **How it showed.** One pipeline had an `INCR` and then 800 `SET`s of 5 kB, sent with a pause of 20 ms after each piece, as from a thread among busy ones. The owner was cut off once it had applied the `INCR`. It closed the connection

@@ -1,5 +1,7 @@
 # W22. A later write passes one that got `-OVERLOADED`
 
+Area: gateway. Kind: bug. State: fixed in part.
+
 **Not changed.** It breaks no promise, and the fence that would prevent it does more harm.
 
 **Found by** a model reading the fence.

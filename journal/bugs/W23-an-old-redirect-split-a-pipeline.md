@@ -1,5 +1,7 @@
 # W23. A kept `-MOVED` went to half of a later pipeline, and an older write won
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model testing the clients. It came with the fix of [W1](W1-a-pause-lifted-the-fence.md), and was never released.
 
 **How it showed.** In a plain resize, one `pipeline()` of ioredis had 100 `INCR`s of a key, and its first two were applied last, with no error. That showed 3 or 4 times in about 250 moves. By hand it took a write of 3 kB and then a short one, on a

@@ -1,5 +1,7 @@
 # W24. A node closed ioredis after its fence had lifted, and the next burst's older writes won
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model that tried to break the fix of [W20](W20-ioredis-scatters-a-burst.md), which caused it.
 
 **How it showed.** After a plain resize, a program wrote in a loop that did not yield for 2.5 s, and then answered every `-ASK`. All three write nodes closed its connections all the same. A later burst of two writes

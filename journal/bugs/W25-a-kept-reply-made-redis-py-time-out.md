@@ -1,5 +1,7 @@
 # W25. A kept reply made redis-py time out, and it counted twice
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model reading the fix of [W21](W21-a-cut-off-node-closed-inside-a-pipeline.md), which caused it. It was never released.
 
 **How it showed.** `request_timeout` was 200 ms and the client's `socket_timeout` 0.95 s, as the manual allows. After an outage, each pipeline had an `INCR` and then 50 `SET`s of 3 kB to a fenced slot, and took half a second to send. The counter

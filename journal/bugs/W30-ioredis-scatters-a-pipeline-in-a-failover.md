@@ -1,5 +1,7 @@
 # W30. A `pipeline()` of ioredis lost its order in a failover, and the older write won
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Ended by the [gateway](../what-clients-see-of-the-gateway.md),** and tested there in `tests/clients/gateway/test_libraries.py`. Since 0.6.0 [nodes refuse this library](../libraries-use-gateways.md), and the allowances and tests below are gone.
 
 **Fixed in part.** For a failover that takes longer than twice `request_timeout`, it is **still open**.

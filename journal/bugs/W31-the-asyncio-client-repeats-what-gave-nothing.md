@@ -1,5 +1,7 @@
 # W31. A pipeline of redis-py's asyncio client undoes its own write
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Ended by the [gateway](../what-clients-see-of-the-gateway.md),** and tested there in `tests/clients/gateway/test_libraries.py`. Since 0.6.0 [nodes refuse this library](../libraries-use-gateways.md), and the allowances and tests below are gone.
 
 **Found by** a model testing the clients. **Open:** the fault is the library's.

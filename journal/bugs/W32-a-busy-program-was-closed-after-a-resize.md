@@ -1,5 +1,7 @@
 # W32. After a plain resize, nodes closed a busy ioredis or node-redis, and older writes won
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model testing the clients. It came with the fix of [W1](W1-a-pause-lifted-the-fence.md), and was never released. The fixes of [C21](C21-a-busy-program-lost-its-connection.md) and [W24](W24-ioredis-was-closed-after-its-fence-had-lifted.md) were too narrow.
 
 **How it showed.** Slots had left and returned. A program wrote for 2.5 s and computed for 0.7 s without yielding, and then set 500 keys twice. The nodes closed its connections, and 172 keys kept the older value. One burst over 30,000 keys did the same, with either library.

@@ -1,5 +1,7 @@
 # W3a. A long walk with `SCAN` missed keys
 
+Area: scans. Kind: bug. State: fixed.
+
 **Found by** a model testing the answers of a real cluster. **Fixed** in 0.4.0, where [every node lists every shard](#the-end-of-it). This file also has the design by which 0.3.0 ended W3b to W3g, X6 and X7.
 
 **How it showed.** With `longest_walk` at 2 s, each node gave a page, a node joined, and the walk went on 5 s later. It missed 115 of 400 keys, with no error.

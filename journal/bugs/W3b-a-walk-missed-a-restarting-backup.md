@@ -1,5 +1,7 @@
 # W3b. A walk over the backups missed a restarting one's keys
 
+Area: scans. Kind: bug. State: fixed.
+
 **Found by** a model testing the answers of a real cluster.
 
 **How it showed.** With one copy, the client fetched its list while a backup restarted, walked it later, and missed 200 of 400 keys.

@@ -1,5 +1,7 @@
 # W3c. A walk missed keys when two nodes swapped addresses
 
+Area: scans. Kind: bug. State: fixed.
+
 **Found by** a model testing the answers of a real cluster.
 
 **How it showed.** The cluster restarted between two addresses, with each node at the other's. The walk got one node's keys twice, and missed 200 of 400.

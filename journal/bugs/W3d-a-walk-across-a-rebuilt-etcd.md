@@ -1,5 +1,7 @@
 # W3d. A walk missed keys when etcd was rebuilt
 
+Area: scans. Kind: bug. State: fixed.
+
 **Found by** a model testing the answers of a real cluster.
 
 **How it showed.** A node joined, and the cluster restarted on an empty etcd. The walk missed 115 of 400 keys.

@@ -1,5 +1,7 @@
 # W3e. A walk missed keys when a removed node's address was used again
 
+Area: scans. Kind: bug. State: fixed.
+
 **Found by** a model testing the answers of a real cluster.
 
 **How it showed.** A node with another name started at the address of the one that was still to be walked. The walk missed 50 of 400 keys.

@@ -1,5 +1,7 @@
 # W3f. `scanIterator` of node-redis missed keys after a kill
 
+Area: scans. Kind: bug. State: fixed.
+
 **Found by** a model testing the answers of a real cluster.
 
 **How it showed.** The third node was killed while the second was walked. The walk missed 50 of 400 keys.

@@ -1,5 +1,7 @@
 # W3g. `scanIterator` of node-redis missed keys with no fault
 
+Area: scans. Kind: bug. State: fixed.
+
 **Found by** a model testing the clients. **Fixed** in 0.4.0, where [every node lists every shard](W3a-a-walk-missed-keys.md#the-end-of-it).
 
 **How it showed.** The third node was removed or stopped near the end of the second node's walk, which missed 85 or 115 of 600 keys.

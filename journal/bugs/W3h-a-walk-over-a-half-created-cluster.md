@@ -1,5 +1,7 @@
 # W3h. A walk over a half-created cluster missed keys
 
+Area: scans. Kind: bug. State: fixed.
+
 **Found by** the simulator's walker, in seed 52000404 of that day's code.
 
 **How it showed.** A backup whose map was from the middle of the creation listed only the slots of one write node. A walk over that node ended normally, without 23 of 47 keys.

@@ -1,5 +1,7 @@
 # W3i. A node with an older map than the client's ended a walk without a dead node's keys
 
+Area: scans. Kind: bug. State: fixed.
+
 **Found by** a model that tried to prove the rest of [W3g](W3g-scan-iterator-after-a-removal.md) beyond a server's reach, and found a case that the proof did not cover.
 
 **How it showed.** On real processes, a client had walked `write-1`, and all but the last page of `write-2`. That node was cut off from the controller, and `write-3` was killed 0 to 2.5 s later. The client took a new map from

@@ -1,5 +1,7 @@
 # W41. A library's default timeout repeated a pipeline that the gateway held
 
+Area: gateway. Kind: bug. State: fixed in part.
+
 **Found by** a model that was writing the tests of the gateway's clients, before its release, and again by a model that tested the first fix.
 
 **How it showed.** A pipeline had an `INCR` for a slot whose owner was dead, and one for a healthy slot. The controller was held up for 7 s. The healthy counter rose by two, with no error.

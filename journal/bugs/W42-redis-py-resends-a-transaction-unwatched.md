@@ -1,5 +1,7 @@
 # redis-py's cluster client sends a transaction again without its watch
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Ended in 0.6.0,** since [nodes refuse this library](../libraries-use-gateways.md). `tests/clients/gateway/test_watch.py` runs it through a gateway, and the test below is gone.
 
 **Found by** `test_directly_no_update_is_lost`, which failed in two runs of the whole suite and in none of eleven alone. **Still open,** for direct clients.

@@ -1,5 +1,7 @@
 # W4a. A minority of wrong clocks brought deleted keys back
 
+Area: time. Kind: bug. State: fixed.
+
 This file has the design for W4a, W4b, X4 and X5, which share one cause.
 
 **Found by** a model testing for wrong answers.

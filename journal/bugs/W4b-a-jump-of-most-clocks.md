@@ -1,5 +1,7 @@
 # W4b. A short jump of most clocks brought deleted keys back
 
+Area: time. Kind: bug. State: fixed.
+
 **Found by** a model testing for wrong answers.
 
 **How it showed.** Four clocks of six were 8 days ahead for 6 s, and one `GETVERSION` was sent. With every clock right again, writes of version 50

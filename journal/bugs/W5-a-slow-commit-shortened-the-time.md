@@ -1,5 +1,7 @@
 # W5. A version was forgotten early, by the time that its deletion took
 
+Area: time. Kind: bug. State: fixed.
+
 **Found by** a model testing for wrong answers.
 
 **How it showed.** With `keep_versions_for` at 3 s, a `DEL` waited 1 s for its syncs, and the version was gone 2.04 s after a reader last saw the key.

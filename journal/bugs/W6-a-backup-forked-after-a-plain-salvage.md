@@ -1,5 +1,7 @@
 # W6. A backup forked after a plain salvage
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model testing for wrong answers.
 
 **How it showed.** Two members returned on old images, and `tercet salvage` dropped the tail. A backup with no vote had run throughout. It served the dropped values of all 20 keys, even of ten that had been written since.

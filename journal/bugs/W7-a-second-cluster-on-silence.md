@@ -1,5 +1,7 @@
 # W7. A second, empty cluster was created while the old nodes were late
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model testing for wrong answers.
 
 **How it showed.** etcd and the controller returned blank, and three new nodes started before the six intact ones. Despite `--expected-nodes 6`, a cluster was created after

@@ -1,5 +1,7 @@
 # W8. `READONLY LOCAL` was stale after a pause that stopped the boot clock
 
+Area: time. Kind: bug. State: fixed.
+
 **Found by** a model testing for wrong answers.
 
 **How it showed.** A backup was frozen and cut off for 6 s while its boot clock stood still, as in a paused virtual machine. On waking it answered with a value that was 6 s out of date.

@@ -1,5 +1,7 @@
 # W9b. One shard's `-CLUSTERDOWN` made redis-py repeat a whole pipeline
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model testing the answers of a real cluster.
 
 **How it showed.** A pipeline had an `INCR` for a healthy shard and one for a stuck shard. With redis-py 7.4 the healthy counter ended at 4.

@@ -1,5 +1,7 @@
 # WA1. A refused `WATCH` was answered with OK
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** the simulator's sweep, before any release. **Fixed.**
 
 **How it showed.** A direct client's `WATCH` got OK, another client changed the key, and `EXEC` was applied all the same.

@@ -1,9 +1,11 @@
 # WP1. Replies of plain GETs escaped a node's limit on replies
 
+Area: speed. Kind: bug. State: fixed.
+
 **Found by** a model that read `plain_reads` and then tried it on real processes. It was never released.
 
 **How it showed.** 300 connections each sent 3,000 `GET`s of a value of 16,000 bytes, read nothing, and closed. We did that twice directly and twice through a gateway.
-The write node peaked at 3,880 MiB, where the [formula](../../docs/memory.md) allows about 2,150 with empty memtables and caches.
+The write node peaked at 3,880 MiB, where the [formula](../details/memory.md) allows about 2,150 with empty memtables and caches.
 
 **Cause.** A connection's replies share one buffer. Each stopped counting when it was given out or copied to a job, though its bytes stayed until the last read had gone.
 The buffer also doubled by copying, up to 32 MiB. On a gateway's link, small replies counted only from the next tick, 100 ms later.

@@ -1,5 +1,7 @@
 # X10. A disk whose reads hung, while its syncs worked, kept every duty
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model testing the core.
 
 **How it showed.** With reads hanging on one write node, its `GET`s got no reply and nothing failed over. With reads hanging on one merge node of two, half of all writes got `-OVERLOADED` after 35 s. Status said `Healthy`.

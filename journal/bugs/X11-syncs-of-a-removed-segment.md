@@ -1,5 +1,7 @@
 # X11. Writes were acknowledged on a log file that had been removed
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model testing the core.
 
 **How it showed.** A backup's `log/*.log` were removed while it ran, as a clean-up would do. Ten seconds later 200 writes were acknowledged, and status said that they were fully copied.

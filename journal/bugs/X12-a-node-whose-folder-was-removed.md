@@ -1,5 +1,7 @@
 # X12. A write node that could not flush, or a backup that could take no file, kept its duties
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model testing the core.
 
 **How it showed.** The still empty `top/` of a write node, or `deep/` of the only backup, was removed. Every flush or pull failed, writes ended in `-OVERLOADED`, and status said `Healthy`.

@@ -1,5 +1,7 @@
 # X13. `remove` of a stopped node let the only sound copy go
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** a model testing the core, as it tried to break the fix of [Y4](Y4-remove-deleted-the-only-sound-copy.md).
 
 **How it showed.** One file had rotted on two of a shard's three holders. The third was stopped and removed. `remove` ended in 0.5 s, the disk was erased, and 249 of 1,000 keys were unreadable.

@@ -1,5 +1,7 @@
 # X14. `verify --without` passed while the spared node had the only copy
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** a model testing the core, as it tried to break the fix of D5.
 
 **How it showed.** The only backup came back on an empty disk after it had lost its shards. For about a second `verify --without merge-1` said that every file was sound, with 0 of 20 MB on the backup. If the owners could not reach that backup, the

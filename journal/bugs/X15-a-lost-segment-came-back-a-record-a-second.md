@@ -1,5 +1,7 @@
 # X15. A lost log segment was fetched again at one record a second, under `Healthy`
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model testing the core, as it tried to break the fix of [X11](X11-syncs-of-a-removed-segment.md).
 
 **How it showed.** A running backup's log files were removed. The node noticed, and status went on saying that every shard was fully copied. The write node's disk was then replaced by the runbook, and 300 acknowledged writes were on no disk. Seven

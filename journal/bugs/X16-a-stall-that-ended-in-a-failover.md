@@ -1,5 +1,7 @@
 # X16. A stall that ended in a failover made the shard's return refuse writes
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model testing the fix of H11 on real processes.
 
 **How it showed.** A write node was cut off for 6 s while clients still tried it. When it got its shards back, 7 to 27 s later, writes that reached it during the move got `-CLUSTERDOWN`

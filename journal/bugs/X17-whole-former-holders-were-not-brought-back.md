@@ -1,5 +1,7 @@
 # X17. Holders that were replaced while briefly down were not brought back, and their shard could not be read
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model testing the core.
 
 **How it showed.** With `backup_copies=1`, a shard's merge node and backup were killed and started again 8 s later. The shard stayed with their blank successors. After a few writes and a change of owner, its keys got `-CLUSTERDOWN` until

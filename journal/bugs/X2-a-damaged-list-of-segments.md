@@ -1,5 +1,7 @@
 # X2. A damaged list of segments hid a lost segment
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model testing the core.
 
 **How it showed.** The owner's disk was lost. On the backup, the newest segment and `node/segments` were empty, as a repair of the file system may leave them. All 200 keys read old.

@@ -1,5 +1,7 @@
 # X20. A restart took a write whose sync had failed for a copy
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model reading the log's recovery, and then shown in the simulator. It was not run on real processes.
 
 **How it showed.** One of two members halted on a failed sync, and was restarted. It found the record, acknowledged the next epoch on the strength of it, and the write was shown. After a power cut only one disk had it.

@@ -1,5 +1,7 @@
 # X21. A log folder that was mounted late passed for the one that it hid
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model reading the log's recovery, and then shown in the simulator. It was not run on real processes.
 
 **How it showed.** A node had `log/` on a disk of its own, and started once without it. It noticed, rightly stopped vouching for its past, joined a new epoch and acknowledged writes. It was stopped, the disk was mounted,

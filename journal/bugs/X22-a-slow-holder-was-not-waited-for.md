@@ -1,5 +1,7 @@
 # X22. Old images were believed while a holder that knew better was up
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model reading the fix of [D8](D8-an-old-image-and-a-lost-disk.md), and then shown in the simulator.
 
 **How it showed.** All members returned on old images. A backup with no vote knew of a later commit, and was up, but the new owner's link to it was cut. A second later the key had its old value.

@@ -1,5 +1,7 @@
 # X23. Read errors that passed during a start made a node delete its sound log
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model testing the core. Release 0.2.0 has it too.
 
 **How it showed.** While each of three members started, reads of its `log/` gave EIO for 200 ms. Each removed its segment at once, every shard was stuck, and after `salvage --accept-loss` all 300 keys were gone. With logs of two members and one

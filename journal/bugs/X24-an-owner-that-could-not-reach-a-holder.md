@@ -1,5 +1,7 @@
 # X24. After a restart, shards waited for a holder that only their proposed owner could not reach
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model that tried to break the fix of [X22](X22-a-slow-holder-was-not-waited-for.md), which caused it.
 
 **How it showed.** Two of three write nodes could not reach one merge node, and every node was restarted. 11 of 32 shards still refused writes 40 s later, with "merge-1 to answer", though the third write node reached everything. With a backup in the merge node's place it was 8 of 32. No data was lost, and a plain salvage freed them.

@@ -1,5 +1,7 @@
 # X25. Working leaders made way for a controller that could not lead
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model that tried to break the fix of [R25](R25-two-machines-and-one-death.md), which caused it.
 
 **How it showed.** The nodes were on two machines, and the third controller ran but could not reach etcd. Both others stepped down for it, so nobody led for 8 s, then 6 s, then 2 s. A machine that died in such a gap left every shard

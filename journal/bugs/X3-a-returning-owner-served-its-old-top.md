@@ -1,5 +1,7 @@
 # X3. After a plain salvage, a returning owner served dropped values over newer ones
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model testing the core.
 
 **How it showed.** As in [W6](W6-a-backup-forked-after-a-plain-salvage.md), but the old owner was only cut off. It first heard of the shard again while that was changing hands, got it back, and served the dropped values of 20 keys that had been written since.

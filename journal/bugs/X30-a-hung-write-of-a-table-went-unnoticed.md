@@ -1,5 +1,7 @@
 # X30. A hung write of a table file was never noticed, and writes were refused for good
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** a model testing the core.
 
 **How it showed**, in 0.2.0 too. One `pwrite` of a flush never returned, while the probe and the log worked. A minute later that node's writes got `-OVERLOADED`.

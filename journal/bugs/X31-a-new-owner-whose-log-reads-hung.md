@@ -1,5 +1,7 @@
 # X31. A new owner whose reads of the log hung kept its shards, and scans failed
 
+Area: log. Kind: bug. State: fixed in part.
+
 **Found by** a model testing the core.
 
 **How it showed**, in 0.2.0 too. Reads of one write node's log hung while its syncs worked, and another write node was killed. The first took its shards and never replayed them.

@@ -1,5 +1,7 @@
 # X32. A write node whose renames failed was never named
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model testing the core, as a lead.
 
 **How it showed.** The node stayed `Healthy`, though it could not replace its list of segments, and so could free no segment of its log.

@@ -1,5 +1,7 @@
 # X35. A log whose reads all failed named no node, and counted as a copy
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model testing the core, as a twin of [X32](X32-a-write-node-whose-renames-failed.md).
 
 **How it showed.** Every read of one write node's `log/` gave `EIO`, while its writes and syncs worked. Status said `Healthy`, and counted that log as a copy.

@@ -1,5 +1,7 @@
 # X36. A saved manifest with a read error at a start was taken for lost
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** the model that fixed [X23](X23-read-errors-at-a-start-deleted-the-log.md), as the same mistake elsewhere.
 
 **How it showed**, in the simulator. A holder that started while reads of `manifests/` failed went on without its manifests. It then knew nothing of them for a salvage, nor as [a witness against old images](D8-an-old-image-and-a-lost-disk.md).

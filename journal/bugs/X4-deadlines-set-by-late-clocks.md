@@ -1,5 +1,7 @@
 # X4. Keys deleted under two late clocks of seven forgot their versions
 
+Area: time. Kind: bug. State: fixed.
+
 **Found by** a model testing the core.
 
 **How it showed.** After a stop, the log's three nodes started first, two of them 30 days behind. Ten keys were deleted. Seconds after the other four started,

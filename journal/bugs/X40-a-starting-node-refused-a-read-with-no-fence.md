@@ -1,5 +1,7 @@
 # X40. A starting node refused a read without fencing its slot
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model testing the promises on real processes.
 
 **How it showed.** A write node had started, and had no map after 1.5 s. `GET k` got `-CLUSTERDOWN`. A `DEL k` that was sent before that reply had been read, and arrived after the map, deleted the value unseen.

@@ -1,5 +1,7 @@
 # X41. While etcd was rebuilt, two wrong clocks of nine brought deleted keys back
 
+Area: time. Kind: bug. State: fixed.
+
 **Found by** a model testing for wrong answers.
 
 **How it showed.** A cluster of nine machines was stopped, and etcd came back empty. Two merge nodes whose clocks were 30 days ahead started a few

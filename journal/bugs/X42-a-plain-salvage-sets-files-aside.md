@@ -1,5 +1,7 @@
 # X42. After a power cut, a plain salvage makes holders set files aside
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model checking its record of clients' requests against the promises. Nothing is lost, and no answer is wrong.
 
 **How it showed.** Every node was killed under load, and one write node stayed away. The salvage said that nothing was given up, but each holder then had 7 to 30 files in `set-aside/`, and `remove` refused those nodes.

@@ -1,5 +1,7 @@
 # X5. A restart during a partition handed the time to a minority
 
+Area: time. Kind: bug. State: fixed.
+
 **Found by** a model testing the core.
 
 **How it showed.** Two write nodes of seven machines were 30 days ahead, and outvoted. Four merge nodes fell silent, and the write nodes restarted in turn.

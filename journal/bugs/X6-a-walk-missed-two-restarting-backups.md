@@ -1,5 +1,7 @@
 # X6. A walk over the backups missed keys with the default number of copies
 
+Area: scans. Kind: bug. State: fixed.
+
 **Found by** a model testing the core.
 
 **How it showed.** Two backups of four were restarting when the client fetched its list. It missed 100 of 400 keys.

@@ -1,5 +1,7 @@
 # X7. A walk missed keys when etcd came back older
 
+Area: scans. Kind: bug. State: fixed.
+
 **Found by** a model testing the core.
 
 **How it showed.** The cluster restarted on a snapshot from two owners earlier. The walk missed 195 of 400 keys.

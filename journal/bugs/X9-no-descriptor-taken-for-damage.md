@@ -1,5 +1,7 @@
 # X9. A passing lack of descriptors was taken for damage, and stopped the node
 
+Area: log. Kind: bug. State: fixed.
+
 **Found by** a model testing the core.
 
 **How it showed.** A backup could open no file for 4 s during a scrub. It logged that a sound segment was damaged, tried to begin a new one, and exited.

@@ -1,5 +1,7 @@
 # XO1: Hung uploads hid a fence from a source
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model that read the code, and then reproduced. **Fixed.**
 
 **How it showed.** An S3 server refused the parts of a large file, and left the requests to abort those uploads unanswered. After a minute, the source no longer archived, and went on taking writes though the place had a fence and could be listed.

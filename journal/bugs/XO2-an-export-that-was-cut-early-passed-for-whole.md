@@ -1,5 +1,7 @@
 # XO2: An export that was cut before its first mark passed for whole
 
+Area: tools. Kind: bug. State: fixed.
+
 **Found by** a model that read the code, and then reproduced. **Fixed.**
 
 **How it showed.** An export was cut at each of its bytes. The import succeeded for the empty file, which `export --out - | import -` gets when the export fails early, and for the four cuts between the first object and the end of its mark. It also succeeded for an export that lacked its first line.

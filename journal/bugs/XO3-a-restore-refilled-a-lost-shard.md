@@ -1,5 +1,7 @@
 # XO3: A restore filled a lost shard of an open cluster with the old state
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model that read the code, and then reproduced. **Fixed.**
 
 **How it showed.** In the simulator, a restored cluster deleted a key, lost every copy of that shard, and was salvaged. The same `restore` then succeeded, and the key was back.

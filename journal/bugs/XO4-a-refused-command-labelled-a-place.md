@@ -1,5 +1,7 @@
 # XO4: A command with no admin key labelled a place
 
+Area: security. Kind: bug. State: fixed.
+
 **Found by** a model that read the code, and then reproduced. **Fixed.**
 
 **How it showed.** `archive start` and `snapshot create` were refused for want of an admin key, but had made the folder and written the cluster's label. No other cluster could then use that place.

@@ -1,5 +1,7 @@
 # XO5: While etcd was rebuilt, commands said that the archive was off
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model that read the code, and then reproduced. **Fixed.**
 
 **How it showed.** Etcd was emptied while `demote` waited for the archive, and the command failed with "the archive is off". Worse, `archive stop` succeeded with those words, though the nodes still had the order to archive.

@@ -1,5 +1,7 @@
 # Y1. A file whose sync had failed was synced again after a restart, and counted as a copy
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** a model testing the copies of deep files.
 
 **How it showed.** A blank backup's syncs of incoming files failed, and so did their removal. After a restart it resumed the four `.part` files from the page cache, synced them with success, and status said `Healthy`.

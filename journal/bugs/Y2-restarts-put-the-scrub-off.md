@@ -1,5 +1,7 @@
 # Y2. A node that restarted often never scrubbed its lowest shards
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** a model testing the copies of deep files.
 
 **How it showed.** With `scrub_every` at 12 s, a byte rotted in a backup's shard 0, and the backup was restarted every 3 s for two periods. The damage was never found, and the loss of the merge node's disk made

@@ -1,5 +1,7 @@
 # Y3. A backup with no files counted as a copy
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** a model testing reads and repairs.
 
 **How it showed.** One backup was cut from the other holders while 400 keys were handed over. It had 0 bytes, and status said `4 fully copied`. When the other backup died, only half the shards counted as `single_copy`.

@@ -1,5 +1,7 @@
 # Y4. `tercet remove` deleted the only sound copy
 
+Area: storage. Kind: bug. State: fixed.
+
 **Found by** a model testing the copies of deep files.
 
 **How it showed.** The value files of the merge node and of one backup had rotted. `tercet remove` of the other backup exited with 0 and deleted its files, and 319 to 373 of 400 keys were unreadable.

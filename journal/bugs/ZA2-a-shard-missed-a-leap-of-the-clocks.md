@@ -1,5 +1,7 @@
 # ZA2: A shard that is down while the clocks leap ahead and back ends the archive's seconds
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, on real processes. **Fixed** in 0.6.0.
 
 **How it shows.** Some shards were down while the clocks leapt an hour ahead and back, each time confirmed. After they returned, the archive's seconds still ended at the leap, though status called it a second behind and `snapshot verify` called it sound. `export --at latest` gave that old state. A standby stopped following those shards, a planned switch and a take-over waited, and `--now` dropped archived writes.

@@ -1,5 +1,7 @@
 # ZA3: An unused cluster refused a restore after a salvage that lost nothing
 
+Area: archive. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester, on real processes. **Fixed.**
 
 **How it showed.** All nodes but one of a new cluster restarted, and a plain `salvage` freed its shards. `restore`, also with `--follow`, then said that a salvage had emptied shard 0.

@@ -1,5 +1,7 @@
 # ZA4: A step back that begins no era can mix a second, or end the archive's seconds
 
+Area: archive. Kind: bug. State: fixed in part.
+
 **Found by** a model acting as tester, in the simulator and on real processes. **Fixed in part.**
 
 **How it shows.** As [SA4](SA4-a-second-mixed-two-times.md) and [ZA2](ZA2-a-shard-missed-a-leap-of-the-clocks.md): some shards are down while the time falls, and their logs show no fall.

@@ -1,5 +1,7 @@
 # ZC1. A direct client's write passed one that was refused for the time
 
+Area: gateway. Kind: bug. State: fixed.
+
 **Found by** a model that checked a record of requests against the promises. **Fixed.** The fixes of time had caused it.
 
 **How it showed.** One connection to an owner sent `SET k old PX 3000` and `SET k new`. The replies were `-CLUSTERDOWN` and `+OK`, so a repeat of the first would undo the second.

@@ -1,5 +1,7 @@
 # ZU1. The first `tercet upgrade` succeeded while nodes still ran 0.4.0
 
+Area: control. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. **Fixed.**
 
 **How it showed.** With the leader on the new program and any node on 0.4.0, the command exited with 0 and said "The cluster is now at version 3", in 6 of 6 clusters. Only a second run was refused.

@@ -1,5 +1,7 @@
 # Commands from far away opened no link
 
+Area: tools. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester. The manual listed it among the limits of speed.
 
 **How it showed.** With the nodes 300 ms away, `tercet restore` said that they do not answer. Reading showed the same for `status` and every other admin command.

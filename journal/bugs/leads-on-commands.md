@@ -1,5 +1,7 @@
 # Leads on commands, and an empty keyspace
 
+Area: tools. Kind: bug. State: fixed.
+
 **Found by** a model acting as tester of 0.4.0.
 
 | Lead | Outcome |

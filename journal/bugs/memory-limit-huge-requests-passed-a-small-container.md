@@ -1,5 +1,7 @@
 # Huge requests took a node past a small container's limit
 
+Area: speed. Kind: bug. State: fixed in part.
+
 **Found by** a model acting as tester.
 
 **How it showed.** Under a limit of 256 MiB, 16 clients that each set a value of 15 MiB took the write node past it.

@@ -1,5 +1,7 @@
 # One write node with its own `keep_versions_for` let stale messages in
 
+Area: time. Kind: bug. State: fixed.
+
 **Found by** a model that deployed clusters as an operator might.
 
 **How it showed.** One write node of three was restarted with `keep_versions_for=0s`. Of 300 deleted keys, 98 then accepted an older message, and status was healthy.

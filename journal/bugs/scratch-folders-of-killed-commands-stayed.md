@@ -1,5 +1,7 @@
 # Scratch folders of killed commands stayed
 
+Area: tools. Kind: bug. State: fixed.
+
 **Found by** the model that built restores, which listed it as a limit.
 
 **How it showed.** Each `restore` or `export --from` that was killed left a `tercet-scratch-*` with the data of some shards. A follower under a supervisor left one at each restart.

@@ -1,5 +1,7 @@
 # TD1. Many shards on a tiny disk served no reads after a power cut
 
+Area: log. Kind: bug. State: fixed in part.
+
 **Found by** a model acting as tester, with 256 shards on 32 MiB and no byte free.
 
 **Cause.** The [reserve](H26-a-node-with-no-byte-free-cannot-start.md) followed the log's room, whatever the number of shards. A start logs a new epoch for each. In the simulator 1,024 shards wrote about 1.9 MiB, and had 256 KiB.

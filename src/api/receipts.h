@@ -1,7 +1,7 @@
 #pragma once
 
 // A gateway names each of its writes, and the record that holds the write has a receipt with that name and the reply.
-// So a gateway that has missed the reply can ask any later owner. docs/receipts.md has the rules.
+// So a gateway that has missed the reply can ask any later owner. docs/gateway.md has the rules.
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <optional>

@@ -1,6 +1,6 @@
 #pragma once
 
-// The objects of an archive, and their names. docs/file-formats.md describes them.
+// The objects of an archive, and their names. docs/formats.md describes them.
 
 #include <optional>
 #include <string>

@@ -11,7 +11,7 @@
 namespace tercet::cli {
 namespace {
 
-// The fixed term of the formula in docs/memory.md.
+// The fixed term of the formula in docs/deployment.md.
 constexpr uint64_t kWorkBytes = 96 * kMiB;
 constexpr uint64_t kLeastBudget = 8 * kMiB;
 

@@ -1,7 +1,7 @@
 #pragma once
 
 // A salvage that accepts a loss may go without an owner that still runs, cut off with another member of its log. The
-// lease makes that owner stop first. No other change of epoch waits for it, or rests on it. See docs/lease.md.
+// lease makes that owner stop first. No other change of epoch waits for it, or rests on it. See docs/control.md.
 
 #include <algorithm>
 #include <optional>

@@ -1,6 +1,6 @@
 #pragma once
 
-// What the leading controller and the nodes say to each other in a purge. See docs/purge.md.
+// What the leading controller and the nodes say to each other in a purge. See docs/storage.md.
 
 #include <string>
 #include <string_view>

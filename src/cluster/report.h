@@ -36,7 +36,7 @@ struct CopyGaps {
   Gaps files;
 };
 
-// Why a shard that works takes no writes. See docs/restore.md.
+// Why a shard that works takes no writes. See docs/archive.md.
 enum class Closure : uint8_t { kNone, kLoading, kStandby, kFollowing, kDemoted };
 
 // From a shard's owner, or the owner of a proposal for it.

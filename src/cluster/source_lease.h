@@ -1,6 +1,6 @@
 #pragma once
 
-// The lease by which a standby can take over from a source that does not answer. See docs/restore.md, and
+// The lease by which a standby can take over from a source that does not answer. See docs/archive.md, and
 // models/follow.pml, which checks these rules.
 //
 // An owner takes a write only if a look at the archive's place, begun less than the lease ago, found no fence. So once

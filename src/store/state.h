@@ -1,6 +1,6 @@
 #pragma once
 
-// The encoding of what a key holds; docs/file-formats.md has the layout.
+// The encoding of what a key holds; docs/formats.md has the layout.
 
 #include <optional>
 #include <string>

@@ -17,7 +17,7 @@ class Library:
     def __init__(self, driver, cluster, password=None, backups=False, advised=False, timeout=None):
         """The last three options are for redis-py at a node.
 
-        With `advised` it has the settings of docs/direct-clients.md, and otherwise its defaults. `timeout` is for how
+        With `advised` it has the settings of docs/clients.md, and otherwise its defaults. `timeout` is for how
         many seconds it waits for a silent node.
         """
         options = json.dumps({"host": cluster.host, "port": cluster.port, "password": password, "backups": backups,

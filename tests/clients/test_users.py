@@ -1,4 +1,4 @@
-"""The accounts of docs/users.md, made by its own commands, and rights compared with those of a real Valkey."""
+"""The accounts of docs/security.md, made by its own commands, and rights compared with those of a real Valkey."""
 
 import itertools
 import re
@@ -17,7 +17,7 @@ from clients.test_against_valkey import FORMS, TIMED_FORMS, run, valkey  # noqa:
 from known.wire import Link
 from support.cluster import TERCET, Cluster, tercet, wait_until
 
-MANUAL = (Path(__file__).parents[2] / "docs/users.md").read_text()
+MANUAL = (Path(__file__).parents[2] / "docs/security.md").read_text().split("## Users\n")[1].split("\n## ")[0]
 ACCOUNTS, TRIAL, ADD_PASSWORD, DROP_PASSWORD = re.findall(r"```sh\n(.*?)```", MANUAL, re.DOTALL)
 LIBRARY = "auth hello quit reset ping echo select asking readonly readwrite client command cluster info"
 ALLOWED = {

@@ -65,7 +65,7 @@ def folder(tmp_path, monkeypatch):
 def test_the_manuals_examples_work_as_written():
     with small_cluster() as cluster:
         load(cluster, ROWS)
-        for heading in ("Start it", "Take a snapshot", "Undo a deletion"):
+        for heading in ("Start the archive", "Take a snapshot", "Undo a deletion"):
             follow_manual(heading)
         assert read("billing.jsonl") == ROWS
         assert read("lost.jsonl") == {key: row for key, row in ROWS.items() if key.startswith("{m1")}

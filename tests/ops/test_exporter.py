@@ -18,7 +18,7 @@ ODD_NAME = '<b>"x\\y=é'
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     folder = tmp_path_factory.mktemp("exporter")
-    rules = re.search(r"user exporter on \S+ (.*)", (ROOT / "docs/finding-the-cause.md").read_text())[1]
+    rules = re.search(r"user exporter on \S+ (.*)", (ROOT / "docs/monitoring.md").read_text())[1]
     (folder / "users").write_text(f"user exporter on >p {rules}\nuser app on >p ~* +@all\n"
                                   f"user {ODD_NAME} on >p ~* +@all\n")
     with Cluster(folder / "cluster", shards=16, gateway=1, **{"users-file": folder / "users"}) as running:

@@ -1,4 +1,4 @@
-"""A node's memory stays within the formula of docs/memory.md."""
+"""A node's memory stays within the formula of docs/deployment.md."""
 
 import os
 from concurrent.futures import ThreadPoolExecutor

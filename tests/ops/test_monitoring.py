@@ -41,9 +41,9 @@ def test_the_rules_are_valid_and_fire_when_they_should():
     promtool("test", "rules", CASES)
 
 
-def test_every_alert_has_a_case_and_a_line_in_the_runbook():
+def test_every_alert_has_a_case_and_a_line_in_the_manual():
     for alert in re.findall(r"alert: (\w+)", RULES.read_text()):
-        assert alert in CASES.read_text() and alert in (ROOT / "docs/runbook.md").read_text()
+        assert alert in CASES.read_text() and alert in (ROOT / "docs/monitoring.md").read_text()
 
 
 def test_the_queries_of_the_dashboard_are_valid(tmp_path):
@@ -55,8 +55,7 @@ def test_the_queries_of_the_dashboard_are_valid(tmp_path):
     promtool("check", "rules", tmp_path / "rules.yml")
 
 
-@pytest.mark.parametrize("path", [RULES, DASHBOARD, ROOT / "docs/monitoring.md", ROOT / "docs/finding-the-cause.md"],
-                         ids=lambda path: path.name)
+@pytest.mark.parametrize("path", [RULES, DASHBOARD, ROOT / "docs/monitoring.md"], ids=lambda path: path.name)
 def test_only_metrics_that_exist_are_named(pages, path):
     served = set(re.findall(r"(?m)^(?:# TYPE )?(tercet_\w+)", "".join(page["metrics"] for page in pages.values())))
     assert set(re.findall(r"tercet_\w+[a-z]\b", path.read_text())) <= served

@@ -16,7 +16,8 @@ REDIS = "REDISCLI_AUTH=$(cat password) redis-cli"
 
 
 def steps(heading):
-    return blocks("runbook.md", heading)
+    pages = {"Deploy": "deployment.md", "Gateways": "deployment.md", "Salvage": "troubleshooting.md"}
+    return blocks(pages.get(heading, "runbook.md"), heading)
 
 
 @pytest.fixture(scope="module")
@@ -125,7 +126,7 @@ def test_one_etcd_member_is_replaced_and_then_all(machines):
 
 
 def test_a_disk_is_restored_and_then_the_cluster_becomes_a_copy(machines):
-    disk, copy = steps("Restore a disk or a cluster")
+    disk, copy = steps("Restore a disk image")
     machines[0].run(f"systemctl stop tercet-write@6380\n{disk}systemctl start tercet-write@6380; ready 6380")
     expect_all_well(machines)
     identity = "t status --json | grep cluster_id"

@@ -1,4 +1,4 @@
-// The goals of docs/failover.md, by the simulator's clock, and the errors that clients may get meanwhile.
+// The goals of docs/benchmarks.md, by the simulator's clock, and the errors that clients may get meanwhile.
 
 #include <ranges>
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// The messages of the deep levels; docs/deep.md describes the protocol. Each may be lost, late or repeated.
+// The messages of the deep levels; docs/storage.md describes the protocol. Each may be lost, late or repeated.
 
 #include <optional>
 #include <string_view>

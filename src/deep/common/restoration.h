@@ -26,7 +26,7 @@ struct Origin {
 };
 
 // What a restore or a switch of sites has made of a shard. It lies in the manifest, so it changes together with the
-// runs, and needs neither a controller nor etcd. See docs/restore.md.
+// runs, and needs neither a controller nor etcd. See docs/archive.md.
 struct Restoration {
   enum class Stage : uint8_t {
     kOpen,

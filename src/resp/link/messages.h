@@ -1,6 +1,6 @@
 #pragma once
 
-// The link between a gateway and a node. docs/peer-protocol.md describes it.
+// The link between a gateway and a node. docs/formats.md describes it.
 
 #include <cstdint>
 #include <optional>

@@ -6,7 +6,7 @@
 #include "tools/bench/score/monitor.h"
 #include "tools/bench/score/report.h"
 
-// The load generator. docs/load-generator.md says what it offers, measures and checks.
+// The load generator. journal/details/load-generator.md says what it offers, measures and checks.
 namespace tercet::bench {
 
 // Such as "set=90,get=10".

@@ -1,6 +1,6 @@
 #pragma once
 
-// What clients sent and got back. docs/testing.md describes the file format.
+// What clients sent and got back. tests/README.md describes the file format.
 
 #include <cstdint>
 #include <fstream>

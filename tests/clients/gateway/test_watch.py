@@ -20,7 +20,7 @@ KEYS = [f"count{number}" for number in range(8)]
 
 
 class NamelessCounter:
-    """Stands in for a library's driver at the nodes, and does as docs/direct-clients.md says."""
+    """Stands in for a library's driver at the nodes, and does as docs/clients.md says."""
 
     def __init__(self, _command, seed):
         self._seed = seed

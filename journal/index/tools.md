@@ -1,0 +1,56 @@
+# Tools and structure
+
+These are the [journal](../README.md)'s pages on the command line, export and import, the load generator and the layout
+of the code.
+
+## Causes that recur
+
+- A tool reported success for work that it had not done: [BK8](../bugs/BK8-an-import-dropped-rows.md),
+  [OP5](../bugs/OP5-local-up-ignored-a-setting.md), [XO2](../bugs/XO2-an-export-that-was-cut-early-passed-for-whole.md).
+- A tool sent a write again: [JO1](../bugs/JO1-an-import-sent-acknowledged-rows-again.md),
+  [MA3](../bugs/MA3-a-resumed-import-loads-rows-again.md).
+- A command acted on something other than what was meant: [O10](../bugs/O10-a-copy-of-a-local-cluster.md),
+  [R6](../bugs/R6-the-bench-overwrote-real-values.md), [TO14](../bugs/TO14-the-script-created-a-second-cluster.md).
+
+<!-- scripts/index_journal.py writes the rest of this page. -->
+
+## Pages
+
+| Page | Kind | State |
+|---|---|---|
+| [The work after 0.4.0 that was set aside](../after-0.4.0.md) | decision | set aside, and ported in part |
+| [Export and import are clients, with two commands of their own](../export-and-import.md) | decision | current |
+| [Finding who is behind a load](../finding-the-cause.md) | decision | current |
+| [The load generator: checking every answer at full speed](../load-generator.md) | decision | current |
+| [The rename to the field's words](../names.md) | decision | current |
+| [The rollout mix in the load generator](../rollout-mix.md) | decision | current |
+| [The port is the unit's instance](../service-units.md) | decision | current |
+| [A manual of a third of the length](../short-manual.md) | decision | current |
+| [Text as its author saw it](../spelling.md) | decision | current |
+| [One move of the files, and three tables](../structure.md) | decision | current |
+| [A limit on threads](../thread-limit.md) | decision | current |
+| [Finding the cause](../details/finding-the-cause.md) | reference | as of 016d6a7b |
+| [The load generator](../details/load-generator.md) | reference | as of 016d6a7b |
+| [The full notes of releases 0.1.0 to 0.5.0](../details/releases.md) | reference | as of 016d6a7b |
+
+## Fixed bugs
+
+| Bug |
+|---|
+| [An import from Redis moved deadlines](../bugs/BK7-an-import-moved-deadlines.md) |
+| [An import dropped rows, and reported none](../bugs/BK8-an-import-dropped-rows.md) |
+| [JO1: An import sent acknowledged rows again](../bugs/JO1-an-import-sent-acknowledged-rows-again.md) |
+| [MA3: An import that is resumed loads acknowledged rows again](../bugs/MA3-a-resumed-import-loads-rows-again.md) |
+| [O10. `local down` of a copied folder killed the original cluster](../bugs/O10-a-copy-of-a-local-cluster.md) |
+| [O24. Three slips in reading flags](../bugs/O24-slips-in-reading-flags.md) |
+| [The runbook's upgrade from 0.1.0 stopped at version 2](../bugs/OP3-the-runbook-stopped-at-version-2.md) |
+| [`tercet local up --set` succeeded without making the setting](../bugs/OP5-local-up-ignored-a-setting.md) |
+| [R6. `tercet bench` destroyed real values that its sample missed](../bugs/R6-the-bench-overwrote-real-values.md) |
+| [RI1. An import took a replica that had lost its primary](../bugs/RI1-an-import-took-a-stale-replica.md) |
+| [`cluster.sh up` created an empty cluster on hosts with a past](../bugs/TO14-the-script-created-a-second-cluster.md) |
+| [A finished export went back to the last one in a power cut](../bugs/TO9-an-export-vanished-in-a-power-cut.md) |
+| [UO6. A repeated flag silently dropped all but its last value](../bugs/UO6-a-repeated-flag-dropped-a-value.md) |
+| [XO2: An export that was cut before its first mark passed for whole](../bugs/XO2-an-export-that-was-cut-early-passed-for-whole.md) |
+| [Commands from far away opened no link](../bugs/far-commands-opened-no-link.md) |
+| [Leads on commands, and an empty keyspace](../bugs/leads-on-commands.md) |
+| [Scratch folders of killed commands stayed](../bugs/scratch-folders-of-killed-commands-stayed.md) |
