@@ -75,6 +75,7 @@ These are the [journal](../README.md)'s pages on memtables, runs, merges, copies
 | [D31. A former holder that returned was released with no verification, and deleted the only sound copy](../bugs/D31-a-returning-holder-was-released-unverified.md) |
 | [D4. Deep files that were removed under a running node were never missed](../bugs/D4-removed-files-were-never-missed.md) |
 | [D6. Failed syncs of incoming files were told to nobody](../bugs/D6-disk-errors-were-told-to-nobody.md) |
+| [FD1. Writes were refused for full disks, and status named no disk](../bugs/FD1-disks-refused-writes-and-status-named-none.md) |
 | [H14. A merge disk that debt had filled was never freed by deleting keys](../bugs/H14-deleting-never-frees-a-full-merge-disk.md) |
 | [H16. A passing read error marked a sound file damaged for good](../bugs/H16-a-passing-error-condemned-a-file.md) |
 | [H17. A read at a backup whose disk hangs is never answered](../bugs/H17-a-read-on-a-hung-disk-is-never-answered.md) |
