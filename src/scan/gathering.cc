@@ -143,7 +143,10 @@ std::optional<NodeId> Gathering::BackupOf(ShardId shard) const {
 
 bool Gathering::IsDown(NodeId node) const {
   const NodeInfo* info = shared_.map.Find(node);
-  return info != nullptr && !info->up && shared_.peers.Suspected(node);
+  if (info == nullptr || info->up) return false;
+  // Only a watched node is suspected for its silence.
+  const auto owns = [node](const ShardEntry& shard) { return shard.active && shard.active->owner().node == node; };
+  return shared_.peers.Suspected(node) || std::ranges::none_of(shared_.map.shards, owns);
 }
 
 // Its shards have new owners long before a request to it would time out.

@@ -61,7 +61,7 @@ class Gathering {
   // Where to read the shard: on a backup if the scan reads there, and else on its owner.
   Result<NodeId> SourceOf(ShardId shard);
   std::optional<NodeId> BackupOf(ShardId shard) const;
-  // Whether both the controllers and this node have given it up.
+  // Whether the controllers have given it up, and this node has no reason to wait for it either.
   bool IsDown(NodeId node) const;
   // Fails the attempt once it waits for such a node.
   void WatchParties();

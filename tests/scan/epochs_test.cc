@@ -122,7 +122,6 @@ TEST_F(ScanOverEpochs, AScanDoesNotWaitOutAnOwnerThatIsDown) {
   heir.host.Pause(true);
   Begin();
   const Instant began = cluster.world.Now();
-  ASSERT_TRUE(cluster.world.RunUntil([&] { return first.peers.Suspected(heir.peers.self().node); }, 1s));
   cluster.map.nodes.at(heir.peers.self().node).up = false;
   for (const auto& [id, moved] : heir.shards) {
     cluster.Move(id, first);
