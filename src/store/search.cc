@@ -1,3 +1,4 @@
+#include "store/bundle.h"
 #include "store/key_search.h"
 #include "store/merged_cursor.h"
 #include "store/range_source.h"
@@ -38,7 +39,11 @@ class Searcher {
     pointers.reserve(sources->size());
     for (RangeSource& source : *sources) pointers.push_back(&source);
 
-    found_.rows.reserve(std::min<size_t>(query_.limit, kUsualRows));
+    if (query_.bundles && !keep_tombstones) {
+      bundle_.emplace();
+    } else {
+      found_.rows.reserve(std::min<size_t>(query_.limit, kUsualRows));
+    }
     size_t live = 0;
     size_t gap = 0;
     for (MergedCursor cursor(std::move(pointers), query_.reverse); cursor.valid();) {
@@ -54,7 +59,13 @@ class Searcher {
         found_.rows.push_back(StopAt({source.key(), true}, query_.reverse));
         break;
       }
-      if (wanted) {
+      if (wanted && with_value && bundle_ && found_.rows.empty() && state->form == Form::kPlain &&
+          ReplyBytes(source.key(), state->size) <= room_ &&
+          bundle_->TryAdd(source.key(), state->stored, state->expires_at)) {
+        room_ -= ReplyBytes(source.key(), state->size);
+        answer_bytes_ += ReplyBytes(source.key(), state->size);
+        if (++live == query_.limit) break;
+      } else if (wanted) {
         Row& row = found_.rows.emplace_back();
         row.key = source.key();
         if (auto filled = Fill(row, *state, source.run(), with_value, !gone); !filled) return Fail(filled.error());
@@ -66,6 +77,7 @@ class Searcher {
       }
       if (auto next = Step().and_then([&] { return cursor.Next(); }); !next) return Fail(next.error());
     }
+    if (bundle_ && bundle_->count() > 0) found_.rows.insert(found_.rows.begin(), bundle_->Take());
     return std::move(found_);
   }
 
@@ -151,6 +163,7 @@ class Searcher {
   Allowance allowance_;
   Slab values_;
   Found found_;
+  std::optional<Bundler> bundle_;   // For the first rows of a range.
   uint64_t room_ = RoomOf(query_);  // What is left of it.
   uint64_t answer_bytes_ = 0;
   uint64_t step_entries_ = 0;

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <list>
 
+#include "store/bundle.h"
 #include "store/room.h"
 #include "store/steps.h"
 #include "top/pinned_top.h"
@@ -43,6 +44,8 @@ class Pages {
   size_t size() const { return rows_.size() - next_; }
   // Requires: not ended().
   ScanPlace place() const { return size() > 0 ? ScanPlace{rows_[next_].key, true} : ScanPlace::Of(*unread_, reverse_); }
+  std::span<const Row> rows() const { return std::span(rows_).subspan(next_); }
+  uint32_t asked() const { return asked_; }
   void Pop() { ++next_; }
   std::vector<Row> PopAll() {
     rows_.erase(rows_.begin(), rows_.begin() + static_cast<ptrdiff_t>(std::exchange(next_, 0)));
@@ -328,15 +331,43 @@ class RangeRead : public std::enable_shared_from_this<RangeRead> {
   void AskDeep() {
     waiting_ = true;
     AskAhead();
-    lower_.deep(QueryFor(deep_, needed_ + std::min(top_.Tombstones(), kMostSpareRows)), lower_.floor, lower_.position,
+    Query query = QueryFor(deep_, needed_ + std::min(top_.Tombstones(), kMostSpareRows));
+    query.bundles = MayEndWithBundle();
+    lower_.deep(std::move(query), lower_.floor, lower_.position,
                 [self = shared_from_this(), asked_at = runtime_.Now()](Result<Answer> page) {
                   self->waited_for_deep_ += self->runtime_.Now() - asked_at;
+                  if (page && !page->rows.empty() && page->rows.front().bundled > 0) {
+                    if (page->rows.size() == 1 && self->EndWithBundle(page->rows.front())) return;
+                    if (!Unbundle(page->rows)) page = Fail(Code::kUnavailable, "a bundle of rows is malformed");
+                  }
                   // Later steps would only push out the gaps that other scans begin in.
                   if (const LowerLevels& lower = self->lower_; page && lower.gaps && !self->stopped_before_)
                     lower.gaps->Learn(self->deep_.unread(), self->query_.reverse, page->rows, lower.position);
                   self->OnPage(self->deep_,
                                std::move(page).map([](Answer&& answer) { return Found{std::move(answer.rows)}; }));
                 });
+  }
+
+  // The usual read of one tag is one page from each side. Its deep rows then travel in the form of the reply, and none
+  // of them becomes a Row.
+  bool MayEndWithBundle() const {
+    return query_.bundles && !query_.keys_only && !query_.with_deletions && !query_.one_per_tag && !query_.step &&
+           whole_ && !stopped_before_ && needed_ == query_.limit && passed_ == 0 && stretches_.empty() &&
+           !lower_.gaps && top_.whole() && top_.size() < Found::kMarkedGap;
+  }
+
+  bool EndWithBundle(const Row& deep) {
+    if (!MayEndWithBundle()) return false;
+    std::optional<Row> merged = Overlay(top_.rows(), deep, needed_, query_.reverse);
+    // A full page may have more behind it, which may come before some of the top's rows.
+    if (!merged || (deep.bundled >= deep_.asked() && deep.bundled < needed_ + top_.Tombstones())) return false;
+    runtime_.Count("top.scan_bundled");
+    pace().Charge(ScanPace::WorkOf(merged->bundled, merged->value.size()) - expected_work_);
+    Answer answer{{}, lower_.position};
+    if (merged->bundled > 0) answer.rows.push_back(std::move(*merged));
+    waiting_ = false;
+    Finish(std::move(answer));
+    return true;
   }
 
   void OnPage(Pages& pages, Result<Found> page) {

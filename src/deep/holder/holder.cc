@@ -292,7 +292,7 @@ DeepReader Holder::Reader(ShardId shard, const Descent& descent) {
   };
 }
 
-void Holder::Read(std::span<deep::KeyAsk* const> asks) { impl_->reads().Read(asks); }
+void Holder::Read(std::span<deep::KeyAsker* const> askers) { impl_->reads().Read(askers); }
 
 void Holder::SetLiveLatency(Duration latency) { impl_->copy_rate().SetLatency(latency); }
 

@@ -15,7 +15,7 @@
 namespace tercet {
 
 namespace deep {
-class KeyAsk;
+class KeyAsker;
 }
 
 // The deep files of a merge node or a backup. It mirrors the manifests that owners publish, serves files and reads to
@@ -48,7 +48,7 @@ class Holder {
   // Reads whole trees here, and asks another holder when a file turns out to be damaged. May answer before it returns.
   DeepReader Reader(ShardId shard, const Descent& descent = {});
   // The same for a batch, but only from memory and at once. An ask that needs more fails with kWouldBlock.
-  void Read(std::span<deep::KeyAsk* const> asks);
+  void Read(std::span<deep::KeyAsker* const> askers);
 
   // How long the node's log syncs take at present. Copies of old files back off when it rises.
   void SetLiveLatency(Duration latency);

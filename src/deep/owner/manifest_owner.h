@@ -13,7 +13,7 @@
 namespace tercet {
 
 namespace deep {
-class KeyAsk;
+class KeyAsker;
 }
 
 // An owner's side of one shard's deep levels, for one epoch: it offers runs to the merge node, judges proposed
@@ -71,7 +71,7 @@ class ManifestOwners {
   // tree. It keeps trying, through changes of epoch, for `request_timeout`.
   DeepReader Reader(ShardId shard);
   // The same for small reads of keys. They go as flat batches if the cluster's `version` has those.
-  void Read(std::span<deep::KeyAsk* const> asks, Version version);
+  void Read(std::span<deep::KeyAsker* const> askers, Version version);
 
  private:
   class Impl;

@@ -1,6 +1,5 @@
 #include "deep/read/key_batch.h"
 
-#include "base/codec.h"
 #include "store/key_search.h"
 #include "store/room.h"
 #include "store/rows.h"
@@ -8,7 +7,7 @@
 namespace tercet::deep {
 namespace {
 
-enum AskFlag : uint8_t { kKeysOnly = 1, kHasNewer = 2, kHasDescent = 4 };
+enum AskFlag : uint8_t { kKeysOnly = 1, kHasNewer = 2 };
 
 constexpr size_t kMostVarintBytes = 10;
 constexpr uint64_t kMostFlatValueBytes = 32 * kKiB;
@@ -20,9 +19,16 @@ void AppendNumber(Buffer& out, uint64_t number) {
   out.Advance(PutVarint(start, number) - start);
 }
 
-void AppendString(Buffer& out, std::string_view text) {
-  AppendNumber(out, text.size());
-  out.Append(text);
+// Returns false if the keys are malformed.
+bool ForEachKey(const KeyAsk& ask, const auto& visit) {
+  std::string_view rest = ask.keys;
+  for (size_t i = 0; i < ask.count; ++i) {
+    std::string_view key;
+    uint64_t newer = 0;
+    if (!TakeString(rest, key) || key.size() > kMaxKeyBytes || (ask.has_newer && !GetVarint(rest, newer))) return false;
+    visit(key, newer);
+  }
+  return rest.empty();
 }
 
 // Searches for the keys of some asks together.
@@ -30,16 +36,15 @@ class GroupSearch {
  public:
   GroupSearch(Buffer& states, uint64_t& room) : states_(states), room_(room) { states_.Clear(); }
 
-  bool HasRoomFor(const DeepQuery& ask) const { return keys_.size() + ask.query.keys.size() <= KeySearch::kMostKeys; }
+  bool HasRoomFor(const KeyAsk& ask) const { return keys_.size() + ask.count <= KeySearch::kMostKeys; }
 
   // With no tree it stays unsettled.
-  void Add(const DeepQuery& ask, std::shared_ptr<const Tree> tree) {
-    const Query& query = ask.query;
-    for (size_t i = 0; i < query.keys.size(); ++i) {
-      if (tree) search_.Add(query.keys[i], keys_.size(), tree->runs, query.newer.empty() ? 0 : query.newer[i]);
+  void Add(const KeyAsk& ask, std::shared_ptr<const Tree> tree) {
+    ForEachKey(ask, [&](std::string_view key, uint64_t newer) {
+      if (tree) search_.Add(key, keys_.size(), tree->runs, newer);
       keys_.push_back({asks_.size()});
-    }
-    asks_.push_back({&query, query.room, tree != nullptr, std::move(tree)});
+    });
+    asks_.push_back({ask.count, ask.keys_only, tree != nullptr, ask.room, std::move(tree)});
   }
 
   // The asks have the places from `first` on.
@@ -50,7 +55,7 @@ class GroupSearch {
     });
     std::span<const Key> rest(keys_.data(), keys_.size());
     for (const Ask& ask : asks_) {
-      const std::span<const Key> keys = rest.first(ask.query->keys.size());
+      const std::span<const Key> keys = rest.first(ask.count);
       rest = rest.subspan(keys.size());
       searched&& ask.settled ? Write(keys, reply) : (AppendNumber(reply, 0), unsettled.push_back(first));
       ++first;
@@ -59,9 +64,10 @@ class GroupSearch {
 
  private:
   struct Ask {
-    const Query* query;
-    uint64_t room;
+    uint8_t count;
+    bool keys_only;
     bool settled;
+    uint64_t room;
     std::shared_ptr<const Tree> tree;
   };
   struct Key {
@@ -74,7 +80,7 @@ class GroupSearch {
     Result<State> state = run.Parse(stored);
     if (!state) return false;
     Row row;
-    if (ask.query->keys_only && state->size > 0) {
+    if (ask.keys_only && state->size > 0) {
       state->form = Form::kCompressed;
       state->stored = {};
     } else if (state->size > std::min({kMostFlatValueBytes, ask.room, room_})) {
@@ -115,80 +121,66 @@ class GroupSearch {
 
 }  // namespace
 
-void AppendAsk(Buffer& asks, const DeepQuery& ask) {
-  const Query& query = ask.query;
-  const uint64_t flags =
-      (query.keys_only ? kKeysOnly : 0) | (query.newer.empty() ? 0 : kHasNewer) | (ask.descent ? kHasDescent : 0);
-  for (const uint64_t number :
-       {uint64_t{ask.shard}, ask.oldest, ask.newest - ask.oldest, query.room, flags, uint64_t{query.keys.size()}}) {
-    AppendNumber(asks, number);
-  }
-  if (ask.descent) AppendString(asks, Encode(*ask.descent));
-  for (size_t i = 0; i < query.keys.size(); ++i) {
-    AppendString(asks, query.keys[i]);
-    if (!query.newer.empty()) AppendNumber(asks, query.newer[i]);
-  }
+void AppendAsk(Buffer& asks, const KeyAsk& ask) {
+  const uint64_t flags = (ask.keys_only ? kKeysOnly : 0) | (ask.has_newer ? kHasNewer : 0);
+  const std::array<uint64_t, 7> numbers{ask.shard, ask.oldest, ask.newest - ask.oldest, ask.room,
+                                        flags,     ask.count,  ask.keys.size()};
+  char* const start = asks.Room(numbers.size() * kMostVarintBytes + ask.keys.size());
+  char* end = start;
+  for (const uint64_t number : numbers) end = PutVarint(end, number);
+  asks.Advance(end - start + ask.keys.copy(end, ask.keys.size()));
 }
 
-bool TakeAsk(std::string_view& asks, DeepQuery& ask) {
-  Query& query = ask.query;
-  uint64_t shard = 0;
-  uint64_t flags = 0;
-  uint64_t keys = 0;
-  for (uint64_t* number : {&shard, &ask.oldest, &ask.newest, &query.room, &flags, &keys}) {
-    if (!GetVarint(asks, *number)) return false;
+bool TakeAsk(std::string_view& asks, KeyAsk& ask) {
+  std::array<uint64_t, 6> numbers{};
+  for (uint64_t& number : numbers) {
+    if (!GetVarint(asks, number)) return false;
   }
-  if (!std::in_range<ShardId>(shard) || query.room == 0 || query.room > kSmallRoom) return false;
-  if (keys == 0 || keys > kMostAskedKeys) return false;
-  ask.shard = static_cast<ShardId>(shard);
-  ask.newest += ask.oldest;
-  query.keys_only = (flags & kKeysOnly) != 0;
-  std::string_view text;
-  ask.descent.reset();
-  if ((flags & kHasDescent) != 0) {
-    if (!TakeString(asks, text)) return false;
-    Result<Descent> descent = Decode<Descent>(Bytes::Copy(text));
-    if (!descent) return false;
-    ask.descent = std::move(*descent);
-  }
-  query.keys = {};
-  query.newer.resize((flags & kHasNewer) != 0 ? keys : 0);
-  for (size_t i = 0; i < keys; ++i) {
-    if (!TakeString(asks, text) || text.size() > kMaxKeyBytes) return false;
-    query.keys.Add(text);
-    if (!query.newer.empty() && !GetVarint(asks, query.newer[i])) return false;
-  }
-  return true;
+  const auto [shard, oldest, span, room, flags, count] = numbers;
+  if (!std::in_range<ShardId>(shard) || room == 0 || room > kSmallRoom || count == 0 || count > kMostAskedKeys)
+    return false;
+  ask = {.shard = static_cast<ShardId>(shard),
+         .room = static_cast<uint32_t>(room),
+         .oldest = oldest,
+         .newest = oldest + span,
+         .count = static_cast<uint8_t>(count),
+         .keys_only = (flags & kKeysOnly) != 0,
+         .has_newer = (flags & kHasNewer) != 0};
+  return TakeString(asks, ask.keys) && ForEachKey(ask, [](std::string_view, uint64_t) {});
 }
 
-bool AreStatesFor(const Query& query, std::string_view states) {
-  for (size_t i = 0; i < query.keys.size(); ++i) {
-    std::string_view text;
-    if (!TakeString(states, text)) return false;
-    const Result<State> state = ParseState(text);
-    if (!state || state->form == Form::kPointer || (state->form == Form::kCompressed && !query.keys_only)) return false;
-  }
-  return states.empty();
+DeepQuery QueryOf(const KeyAsk& ask) {
+  DeepQuery deep{ask.shard, {.keys_only = ask.keys_only, .room = ask.room}, ask.oldest, ask.newest};
+  ForEachKey(ask, [&](std::string_view key, uint64_t newer) {
+    deep.query.keys.Add(key);
+    if (ask.has_newer) deep.query.newer.push_back(newer);
+  });
+  return deep;
 }
 
-Answer AnswerOf(const Query& query, std::string_view states) {
+Answer AnswerOf(std::string_view states, bool keys_only) {
   Answer answer;
-  for (std::string_view state; TakeString(states, state);) answer.rows.push_back(RowOf(state, query.keys_only).value());
+  for (std::string_view state; TakeString(states, state);) {
+    if (Result<Row> row = RowOf(state, keys_only)) answer.rows.push_back(std::move(*row));
+  }
   return answer;
 }
 
-std::vector<size_t> SearchMemory(Runtime& runtime, FindTree& find_tree, std::span<const DeepQuery* const> asks,
-                                 Buffer& reply) {
+std::vector<size_t> SearchMemory(Runtime& runtime, FindTree& find_tree, std::span<const KeyAsk> asks, Buffer& reply) {
   std::vector<size_t> unsettled;
   uint64_t room = kSmallRoom;
+  DeepQuery place;
   Buffer states;
   states.Room(8 * kKiB);
   for (size_t next = 0; next < asks.size();) {
     const size_t first = next;
     GroupSearch group(states, room);
-    for (; next < asks.size() && group.HasRoomFor(*asks[next]); ++next) {
-      auto tree = find_tree(*asks[next]);
-      group.Add(*asks[next], tree && !runtime.Chaos("deep.read_on_worker") ? std::move(*tree) : nullptr);
+    for (; next < asks.size() && group.HasRoomFor(asks[next]); ++next) {
+      place.shard = asks[next].shard;
+      place.oldest = asks[next].oldest;
+      place.newest = asks[next].newest;
+      auto tree = find_tree(place);
+      group.Add(asks[next], tree && !runtime.Chaos("deep.read_on_worker") ? std::move(*tree) : nullptr);
     }
     group.Finish(first, reply, unsettled);
   }

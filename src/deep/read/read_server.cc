@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <boost/container/static_vector.hpp>
 
 #include "store/paging.h"
 #include "store/room.h"
@@ -120,16 +121,14 @@ ReadServer::ReadServer(Runtime& runtime, Peers& peers, RemoteReader& remote, Dur
 }
 
 void ReadServer::ServeKeys(const Process& asker, const DeepKeys& message, Responder<DeepKeys> respond) {
-  std::vector<const DeepQuery*> asks;
-  asks_.resize(DeepQueries::kMaxQueries);
-  asks.reserve(asks_.size());
-  for (std::string_view rest = message.asks.view(); !rest.empty(); asks.push_back(&asks_[asks.size()])) {
-    if (asks.size() == asks_.size() || !TakeAsk(rest, asks_[asks.size()]))
+  boost::container::static_vector<KeyAsk, DeepQueries::kMaxQueries> asks;
+  for (std::string_view rest = message.asks.view(); !rest.empty();) {
+    if (asks.size() == asks.capacity() || !TakeAsk(rest, asks.emplace_back()))
       return respond(Fail(Code::kInvalid, "a batch of keys is malformed"));
   }
   auto states = std::make_shared<Buffer>();
   states->Room(asks.size() * kUsualStateBytes);
-  const std::vector<size_t> unsettled = SearchMemory(runtime_, hooks_.find_tree, asks, *states);
+  const std::vector<size_t> unsettled = SearchMemory(runtime_, hooks_.find_tree, {asks.data(), asks.size()}, *states);
   answered_bytes_ += states->size();
   DeepKeys::Reply reply{Bytes(states, states->view())};
   if (unsettled.empty()) return respond(std::move(reply));
@@ -139,7 +138,7 @@ void ReadServer::ServeKeys(const Process& asker, const DeepKeys& message, Respon
   std::vector<DeepQuery> others;
   others.reserve(unsettled.size());
   for (const size_t i : unsettled) {
-    DeepQuery& other = others.emplace_back(asks_[i]);
+    DeepQuery& other = others.emplace_back(QueryOf(asks[i]));
     other.id = message.first_id + i;
     other.query.room = std::min(other.query.room, room);
   }
@@ -151,18 +150,18 @@ void ReadServer::ServeKeys(const Process& asker, const DeepKeys& message, Respon
         });
 }
 
-void ReadServer::Read(std::span<KeyAsk* const> asks) {
-  std::vector<const DeepQuery*> queries;
-  queries.reserve(asks.size());
-  for (const KeyAsk* ask : asks) queries.push_back(&ask->asked);
+void ReadServer::Read(std::span<KeyAsker* const> askers) {
+  std::vector<KeyAsk> asks;
+  asks.reserve(askers.size());
+  for (const KeyAsker* asker : askers) asks.push_back(asker->ask);
   Buffer reply;
   reply.Room(asks.size() * kUsualStateBytes);
-  SearchMemory(runtime_, hooks_.find_tree, queries, reply);
+  SearchMemory(runtime_, hooks_.find_tree, asks, reply);
   std::string_view rest = reply.view();
-  for (KeyAsk* ask : asks) {
+  for (KeyAsker* asker : askers) {
     std::string_view states;
     TERCET_CHECK(TakeString(rest, states));
-    states.empty() ? ask->OnAnswer(Fail(Code::kWouldBlock, {})) : ask->OnStates(states);
+    states.empty() ? asker->OnAnswer(Fail(Code::kWouldBlock, {})) : asker->OnStates(states);
   }
 }
 

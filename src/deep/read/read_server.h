@@ -29,7 +29,7 @@ class ReadServer {
   // it returns.
   void Read(DeepQuery query, AnswerCallback done);
   // Likewise, but only from memory, and before it returns. An ask that needs more fails with kWouldBlock.
-  void Read(std::span<KeyAsk* const> asks);
+  void Read(std::span<KeyAsker* const> askers);
   uint64_t answered_bytes() const { return answered_bytes_; }
 
  private:
@@ -65,8 +65,7 @@ class ReadServer {
   ByteBudget small_;
   ByteBudget large_;
   std::set<ReadId> under_way_;
-  std::vector<DeepQuery> asks_;  // Of the last flat batch. Kept, since making them costs more than filling them.
-  size_t long_ranges_ = 0;       // That have been tried in this turn of the loop.
+  size_t long_ranges_ = 0;  // That have been tried in this turn of the loop.
   uint64_t answered_bytes_ = 0;
   ColdReads cold_;
   Lifetime life_;

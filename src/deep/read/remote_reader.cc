@@ -25,6 +25,7 @@ constexpr uint64_t kBatchKeyBytes = 256 * kKiB;
 // A message is about a millisecond of work for its receiver, so that both ends stay busy.
 constexpr size_t kBatchWork = DeepQueries::kMaxQueries;
 constexpr size_t kRangeWork = 8;
+constexpr size_t kAskersAhead = 4;  // To prefetch.
 
 // What speaks against asking a holder. They add up.
 constexpr int kSlow = 1;
@@ -61,9 +62,19 @@ RemoteReader::RemoteReader(Runtime& runtime, Peers& peers, const ClusterMap& map
     : runtime_(runtime), peers_(peers), map_(map), timeout_(timeout), flush_(runtime, [this] {
         for (auto& [node, batch] : std::exchange(unsent_, {})) Send(node, std::move(batch));
         for (const auto& [node, target] : targets_) {
-          if (!target.unsent_keys.asks.empty()) SendKeys(node);
+          if (!target.unsent_keys.askers.empty()) SendKeys(node);
         }
       }) {}
+
+void RemoteReader::SetDescent(ShardId shard, const Descent& descent) {
+  descents_.erase(shard);
+  if (descent.since != 0) descents_.emplace(shard, descent);
+}
+
+std::optional<Descent> RemoteReader::DescentOf(ShardId shard) const {
+  const auto found = descents_.find(shard);
+  return found == descents_.end() ? std::nullopt : std::optional(found->second);
+}
 
 void RemoteReader::Read(DeepQuery query, AnswerCallback done) {
   if (pending_count_ >= kMaxPending || runtime_.Chaos("deep.refuse_read")) {
@@ -81,7 +92,7 @@ void RemoteReader::Read(DeepQuery query, AnswerCallback done) {
   Dispatch(std::move(read));
 }
 
-void RemoteReader::Read(std::span<KeyAsk* const> asks, bool flat) {
+void RemoteReader::Read(std::span<KeyAsker* const> askers, bool flat) {
   struct Known {
     NodeId node;
     int penalty;
@@ -98,26 +109,29 @@ void RemoteReader::Read(std::span<KeyAsk* const> asks, bool flat) {
     }
     return best;
   };
-  for (KeyAsk* ask : asks) {
-    const ReadRoute& route = routes_.Get(ask->asked.shard);
-    const bool usual = flat && !route.empty_at && pending_count_ < kMaxPending && !runtime_.Chaos("deep.ask_by_query");
+  for (KeyAsker* asker : askers) {
+    const KeyAsk& ask = asker->ask;
+    const ReadRoute& route = routes_.Get(ask.shard);
+    const bool usual = flat && !route.empty_at && !descents_.contains(ask.shard) && pending_count_ < kMaxPending &&
+                       !runtime_.Chaos("deep.ask_by_query");
     const auto [node, penalty, target] = usual ? choose(route) : Known();
     if (target == nullptr || !target->line.empty() || !target->pace.HasRoom(now)) {
-      Read(ask->asked, [ask](Result<Answer> answer) { ask->OnAnswer(std::move(answer)); });
+      DeepQuery query = QueryOf(ask);
+      query.descent = DescentOf(ask.shard);
+      Read(std::move(query), [asker](Result<Answer> answer) { asker->OnAnswer(std::move(answer)); });
       continue;
     }
-    const size_t work = WorkOf(ask->asked.query);
     ++pending_count_;
-    target->pace.OnAsked(work);
+    target->pace.OnAsked(ask.count);
     Batch& batch = target->unsent_keys;
-    if (batch.asks.empty()) {
-      batch.asks.reserve(kMostAskedKeys);
+    if (batch.askers.empty()) {
+      batch.askers.reserve(kMostAskedKeys);
       batch.began = now;
       flush_.Request();
     }
-    batch.asks.push_back(ask);
-    batch.work += work;
-    AppendAsk(target->unsent_asks, ask->asked);
+    batch.askers.push_back(asker);
+    batch.work += ask.count;
+    AppendAsk(target->unsent_asks, ask);
     if (batch.work >= kBatchWork || target->unsent_asks.size() > kBatchKeyBytes) SendKeys(node);
   }
 }
@@ -126,7 +140,7 @@ void RemoteReader::SendKeys(NodeId node) {
   Target& target = targets_[node];
   auto sent = std::make_shared<Batch>(std::exchange(target.unsent_keys, {}));
   sent->first_id = last_id_ + 1;
-  last_id_ += sent->asks.size();
+  last_id_ += sent->askers.size();
   repeats_.OnFirstAsk(sent->work);
   runtime_.Count("deep.key_batches");
   peers_.Call(node, DeepKeys{Bytes(nullptr, target.unsent_asks.view()), sent->first_id}, timeout_,
@@ -139,29 +153,25 @@ void RemoteReader::SendKeys(NodeId node) {
 
 RemoteReader::Attempt RemoteReader::AttemptOf(const Batch& batch, size_t ask) {
   auto read = std::make_shared<Pending>();
-  read->query = batch.asks[ask]->asked;
+  read->query = QueryOf(batch.askers[ask]->ask);
   read->query.id = batch.first_id + ask;
-  read->done = [ask = batch.asks[ask]](Result<Answer> answer) { ask->OnAnswer(std::move(answer)); };
+  read->done = [asker = batch.askers[ask]](Result<Answer> answer) { asker->OnAnswer(std::move(answer)); };
   read->began = read->asked_at = batch.began;
   read->attempt = 1;
   return {std::move(read), 1};
 }
 
 void RemoteReader::Unflatten(Batch& batch) {
-  for (size_t i = 0; i < batch.asks.size(); ++i) batch.attempts.push_back(AttemptOf(batch, i));
-  batch.asks.clear();
+  for (size_t i = 0; i < batch.askers.size(); ++i) batch.attempts.push_back(AttemptOf(batch, i));
+  batch.askers.clear();
 }
 
 void RemoteReader::OnStates(NodeId node, Batch batch, Result<DeepKeys::Reply> reply) {
-  const bool hedged = batch.asks.empty();
-  const auto query_of = [&](size_t i) -> const Query& {
-    return hedged ? batch.attempts[i].read->query.query : batch.asks[i]->asked.query;
-  };
-  std::vector<std::string_view> states(hedged ? batch.attempts.size() : batch.asks.size());
+  const bool hedged = batch.askers.empty();
+  std::vector<std::string_view> states(hedged ? batch.attempts.size() : batch.askers.size());
   std::string_view text = reply ? reply->states.view() : std::string_view();
   bool sound = reply.has_value();
-  for (size_t i = 0; sound && i < states.size(); ++i)
-    sound = TakeString(text, states[i]) && (states[i].empty() || AreStatesFor(query_of(i), states[i]));
+  for (size_t i = 0; sound && i < states.size(); ++i) sound = TakeString(text, states[i]);
   if (!sound || std::ranges::count_if(states, &std::string_view::empty) != std::ssize(reply->others)) {
     Unflatten(batch);
     return OnReply(node, batch, batch.began, Fail(reply ? Error{Code::kUnavailable} : reply.error()));
@@ -172,12 +182,14 @@ void RemoteReader::OnStates(NodeId node, Batch batch, Result<DeepKeys::Reply> re
   auto other = reply->others.begin();
   for (size_t i = 0; i < states.size(); ++i) {
     if (!hedged && !states[i].empty()) {
+      if (i + kAskersAhead < states.size()) PrefetchBytes(batch.askers[i + kAskersAhead], KeyAsker::kUsualBytes);
       --pending_count_;
-      batch.asks[i]->OnStates(states[i]);
+      batch.askers[i]->OnStates(states[i]);
       continue;
     }
-    answers.push_back(states[i].empty() ? std::move(*other++) : DeepAnswer{AnswerOf(query_of(i), states[i])});
     rest.attempts.push_back(hedged ? batch.attempts[i] : AttemptOf(batch, i));
+    const bool keys_only = rest.attempts.back().read->query.query.keys_only;
+    answers.push_back(states[i].empty() ? std::move(*other++) : DeepAnswer{AnswerOf(states[i], keys_only)});
   }
   OnReply(node, rest, batch.began, std::move(answers));
 }

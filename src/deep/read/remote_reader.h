@@ -35,10 +35,13 @@ class RemoteReader {
   RemoteReader(Runtime& runtime, Peers& peers, const ClusterMap& map, Duration timeout);
 
   void SetRoute(ShardId shard, ReadRoute route) { routes_.Get(shard) = std::move(route); }
+  // An owner's, for the queries that it makes and that asks become.
+  void SetDescent(ShardId shard, const Descent& descent);
+  std::optional<Descent> DescentOf(ShardId shard) const;
   // May answer before it returns. Fails with kOverloaded when very many reads are waiting, or holders are up and late.
   void Read(DeepQuery query, AnswerCallback done);
   // The same. Unless `flat`, they go as queries from the start, which holders of release 0.5.0 need.
-  void Read(std::span<KeyAsk* const> asks, bool flat);
+  void Read(std::span<KeyAsker* const> askers, bool flat);
 
  private:
   struct Pending {
@@ -66,7 +69,7 @@ class RemoteReader {
     uint64_t key_bytes = 0;
     size_t work = 0;  // In keys.
     // A flat batch has these in place of attempts, until it is hedged.
-    std::vector<KeyAsk*> asks;
+    std::vector<KeyAsker*> askers;
     uint64_t first_id = 0;
     Instant began;
   };
@@ -115,6 +118,7 @@ class RemoteReader {
   const ClusterMap& map_;
   Duration timeout_;
   ByShard<ReadRoute> routes_;
+  std::map<ShardId, Descent> descents_;  // Of the shards that were ever salvaged.
   std::map<NodeId, Target> targets_;
   RepeatBudget repeats_;
   std::map<NodeId, Batch> unsent_;

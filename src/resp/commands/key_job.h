@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "base/prefetch.h"
 #include "resp/commands/job.h"
 #include "resp/commands/transaction.h"
 
@@ -103,6 +104,33 @@ class GetJob final : public Job {
 
  private:
   boost::container::small_vector<char, 32> key_;
+};
+
+// An MGET outside MULTI, which needs no transaction.
+class MgetJob final : public Job {
+ public:
+  // With more, it pays to look for keys that are named twice.
+  static constexpr size_t kMostKeys = 32;
+
+  MgetJob(Protocol protocol, Args keys) : Job(protocol) {
+    kind = Kind::kRead;
+    keys_.Reserve(keys.size(), keys.size() * keys.front().size());
+    keys_.Append(keys);
+  }
+
+  Query MakeQuery() const override { return {.keys = keys_}; }
+  size_t request_bytes() const override { return sizeof(MgetJob) + keys_.bytes() + keys_.size() * sizeof(uint32_t); }
+
+  Outcome Run(std::span<const Row> rows, std::vector<Mutation>& /*changes*/) override {
+    for (const Row& row : rows) PrefetchBytes(row.value.data(), std::min(row.value.size(), 4 * kCacheLineBytes));
+    reply.Reserve(rows);
+    reply.Array(rows.size());
+    for (const Row& row : rows) row.live ? reply.Bulk(row.value) : reply.Null();
+    return Outcome::kDone;
+  }
+
+ private:
+  Strings keys_;
 };
 
 }  // namespace tercet::resp

@@ -11,8 +11,6 @@ namespace tercet {
 namespace {
 
 constexpr Duration kProofRenewal = 250ms;
-// A read that the backup can't answer in this time is better sent to the owner.
-constexpr Duration kPatience = 500ms;
 constexpr Duration kStockPatience = 100ms;
 constexpr Duration kMostLag = 1s;
 
@@ -133,17 +131,18 @@ std::optional<LogIndex> BackupShard::ProvedPosition(const ReadMode& mode) {
 
 void BackupShard::Read(Query query, const ReadMode& mode, AnswerCallback done) {
   if (!takes_reads()) return done(Fail(Moved()));
-  stage_.Add(*this, {std::move(query), node_.runtime.Now() + kPatience, ProvedPosition(mode)}, std::move(done));
+  stage_.Add(*this, {std::move(query), stage_.Deadline(), ProvedPosition(mode)}, std::move(done));
 }
 
 void BackupShard::Get(std::string_view key, const ReadMode& mode, ReadListener& listener, Ticket ticket) {
   if (!takes_reads()) return listener.OnRead({&ticket, 1}, Fail(Moved()));
-  stage_.Get(*this, key, node_.runtime.Now() + kPatience, ProvedPosition(mode), listener, ticket);
+  stage_.Get(*this, key, ProvedPosition(mode), listener, ticket);
 }
 
-// A backup learns the time of the records that it has skipped only from its own tree.
+// A backup learns the time of the records that it has skipped only from its own tree. A flat ask names no descent.
 Top* BackupShard::TopToRead(LogIndex position) {
-  return readable_ && !filling_ && top_->top().floor() <= top_->beneath().covered ? top_->Show(position) : nullptr;
+  const bool usual = readable_ && !filling_ && top_->top().floor() <= top_->beneath().covered && descent_.since == 0;
+  return usual ? top_->Show(position) : nullptr;
 }
 
 void BackupShard::ReadAt(LogIndex position, Query query, AnswerCallback done) {

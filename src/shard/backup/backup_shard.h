@@ -23,6 +23,9 @@ inline uint64_t RoomForTops(const NodeContext& node) { return node.disk.free_byt
 // the files are here. Replaying it for all shards at once would keep each of them behind for the whole copy.
 class BackupShard final : ReadStage::Shard, ReadQueue::Host {
  public:
+  // A read that the backup can't answer in this time is better sent to the owner.
+  static constexpr Duration kPatience = 500ms;
+
   // Requires: the log has a follower.
   BackupShard(NodeContext& node, ShardId shard, ShardLog& log, Tops& tops, Holder& holder, ReadStage& stage,
               archive::Archiver& archiver);
@@ -42,8 +45,6 @@ class BackupShard final : ReadStage::Shard, ReadQueue::Host {
   void Tick();
   // Asks the owner for a hand-off, if the top is larger than `bytes`.
   void LimitTop(uint64_t bytes);
-  // As in DeepQuery.
-  std::optional<Descent> descent() const { return descent_.since != 0 ? std::optional(descent_) : std::nullopt; }
   Top& top() { return top_->top(); }
   // Call it before destroying this object, unless the node is ending.
   void Redirect();

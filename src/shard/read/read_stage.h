@@ -33,18 +33,22 @@ class ReadStage {
     // Of an owner that serves.
     virtual const Leader* leader() { return nullptr; }
   };
-  // Gives each ask its shard's descent. A backup's answers before it returns.
-  using AskDeep = Callback<std::span<deep::KeyAsk* const>>;
+  // A backup's answers before it returns.
+  using AskDeep = Callback<std::span<deep::KeyAsker* const>>;
 
-  // `read_index` is null on a backup.
-  ReadStage(Runtime& runtime, Tops& tops, ReadMemory& memory, ReadIndex* read_index, AskDeep ask_deep);
+  // A read may take `timeout`, which outlives this. `read_index` is null on a backup.
+  ReadStage(Runtime& runtime, const Duration& timeout, Tops& tops, ReadMemory& memory, ReadIndex* read_index,
+            AskDeep ask_deep);
   ~ReadStage();
 
+  // For a read that arrives now. The clock is read once for a group.
+  Instant Deadline();
   // As Backend::Get. `position` is as in ReadQueue::Read.
-  void Get(Shard& shard, std::string_view key, Instant deadline, std::optional<LogIndex> position,
-           ReadListener& listener, Ticket ticket);
-  // As ReadQueue::Add, which gets ranges and large reads at once.
+  void Get(Shard& shard, std::string_view key, std::optional<LogIndex> position, ReadListener& listener, Ticket ticket);
+  // As ReadQueue::Add, which gets ranges and large reads at once. Like Get, it may answer earlier reads of any shard.
   void Add(Shard& shard, ReadQueue::Read read, AnswerCallback done);
+  // For a conditional write, which needs no confirmation. It answers no other read.
+  void LookUp(Shard& shard, Query query, LogIndex commit, AnswerCallback done);
   // Does now what would wait for the end of the turn.
   void Flush();
 
@@ -56,15 +60,18 @@ class ReadStage {
   };
 
   Read& NewRead(Shard& shard, Instant deadline, std::optional<LogIndex> position);
+  void Enter(Shard& shard, ReadQueue::Read&& read, AnswerCallback done);
   void Begin(Read& read);
   void Stage(Read& read);
-  void Free(Read& read);
+  // A full group is sought at once, while its records are in the processor's cache.
+  void SeekIfFull();
+  void Seek();
   // Takes as many of the first as make one group, and returns the rest.
   std::span<Read* const> SeekGroup(std::span<Read* const> reads);
   void Confirm(Read& read);
-  static void OnEcho(const std::vector<Read*>& reads, const ReadIndex::Echo* echo);
 
   Runtime& runtime_;
+  const Duration& timeout_;
   Tops& tops_;
   ReadMemory& memory_;
   ReadIndex* const read_index_;
@@ -75,7 +82,10 @@ class ReadStage {
   std::vector<std::unique_ptr<Read>> records_;
   std::vector<Read*> free_;
   std::vector<Read*> staged_;
-  std::vector<deep::KeyAsk*> asks_;
+  size_t staged_keys_ = 0;
+  std::vector<Read*> seeking_;
+  std::optional<Instant> deadline_;
+  std::vector<deep::KeyAsker*> askers_;
   std::vector<Round> rounds_;
   Deferred flush_;
   Ticker trim_;

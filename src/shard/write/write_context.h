@@ -55,8 +55,13 @@ struct WriteContext {
   PendingWrites spare_writes;
   NodeLoad totals;
   uint64_t receipt_bytes = 0;
-  ReadStage reads{node.runtime, tops, node.reads, &logs.read_index(),
-                  [this](std::span<deep::KeyAsk* const> asks) { manifest_owners.Read(asks, node.control.version()); }};
+  ReadStage reads{
+      node.runtime,
+      node.settings.request_timeout,
+      tops,
+      node.reads,
+      &logs.read_index(),
+      [this](std::span<deep::KeyAsker* const> askers) { manifest_owners.Read(askers, node.control.version()); }};
 
   // For a request that starts to wait now.
   Instant Deadline() const { return node.runtime.Now() + node.settings.request_timeout; }
