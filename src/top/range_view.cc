@@ -63,7 +63,9 @@ class Pages {
   }
 
   // Leaves out what is not in `rest`. Requires: no rows.
-  void Keep(const KeyRange& rest) { SetUnread(unread_ ? std::optional(Overlap(*unread_, rest)) : std::nullopt); }
+  void Keep(const KeyRange& rest) {
+    if (unread_) SetUnread(Overlap(*unread_, rest));
+  }
 
   Query NextQuery(const Query& whole, uint64_t rows, StepSize size) {
     asked_ = static_cast<uint32_t>(std::min<uint64_t>(rows, most_rows_));

@@ -1,0 +1,156 @@
+// Small reads of many shards share their messages, and still give what each shard's own path would.
+
+#include "whole/harness/script.h"
+
+namespace tercet::whole::read_stage_test {
+namespace {
+
+constexpr int kKeys = 200;
+
+Shape WithManyShards() {
+  Shape shape{.shards = 64, .writes = 1, .merges = 1, .backups = 2};
+  shape.settings.cache_bytes = 16 * kMiB;
+  return shape;
+}
+
+class ReadsAcrossShards : public Script {
+ protected:
+  ReadsAcrossShards() : Script(WithManyShards()) {}
+
+  static std::string Key(int number) { return "{m" + std::to_string(number) + "}:0"; }
+  static std::string Value(int number) { return "value " + std::to_string(number); }
+
+  // All in one pipeline. An array's items are joined by spaces.
+  std::vector<std::string> Send(const std::vector<Command>& commands) {
+    std::vector<std::string> replies;
+    for (const Command& command : commands) {
+      link_.Send(command, [&replies](const probe::Reply& reply) {
+        std::string& text = replies.emplace_back(reply.items.empty() ? reply.ToString() : "");
+        for (const probe::Reply& item : reply.items) text += (text.empty() ? "" : " ") + item.ToString();
+      });
+    }
+    EXPECT_TRUE(world.RunUntil([&] { return replies.size() == commands.size(); }, 10s));
+    return replies;
+  }
+  std::string Call(const Command& command) { return Send({command}).at(0); }
+
+  void FillDeepLevels() {
+    std::vector<Command> writes;
+    for (int i = 0; i < kKeys; ++i) writes.push_back({"SET", Key(i), Value(i)});
+    ASSERT_EQ(Send(writes), std::vector<std::string>(kKeys, "OK"));
+    HandOver();
+  }
+  void ExpectAllKeys() {
+    std::vector<Command> reads;
+    std::vector<std::string> values;
+    for (int i = 0; i < kKeys; ++i) {
+      reads.push_back({"GET", Key(i)});
+      values.push_back(Value(i));
+    }
+    EXPECT_EQ(Send(reads), values);
+  }
+  uint64_t batches() const { return world.counter("deep.key_batches"); }
+
+ private:
+  Connection link_{client.stage(), world.AddHost("pipeline").Boot(), "write-1", check::Source::kOwner};
+};
+
+TEST_F(ReadsAcrossShards, APipelineOfColdGetsTakesAFewMessages) {
+  FillDeepLevels();
+  ExpectAllKeys();
+  EXPECT_GE(batches(), 1U);
+  EXPECT_LE(batches(), 4U);
+}
+
+TEST_F(ReadsAcrossShards, ABatchAtAFrozenHolderIsAnsweredByAnother) {
+  FillDeepLevels();
+  cluster.host("merge-1").Pause(true);
+  const Instant start = world.Now();
+  ExpectAllKeys();
+  EXPECT_LT(world.Now() - start, 100ms);
+  EXPECT_GE(world.counter("deep.reads_hedged"), 1U);
+}
+
+TEST_F(ReadsAcrossShards, KeysThatNeedTheDiskComeInTheSameReply) {
+  FillDeepLevels();
+  world.ForceChaos("deep.read_on_worker", true);
+  ExpectAllKeys();
+  EXPECT_LE(batches(), 4U);
+  EXPECT_GE(world.counter("deep.blocking_reads"), 1U);
+}
+
+TEST_F(ReadsAcrossShards, AnMgetJoinsTheTopTheCacheAndTheDeepLevels) {
+  const std::string long_key = "{k}" + std::string(300, 'x');
+  ASSERT_EQ(Call({"MSET", "{k}cached", "1", "{k}deep", "2", "{k}gone", "3", "{k}new", "4", long_key, "5"}), "OK");
+  HandOver();
+  ASSERT_EQ(Call({"GET", "{k}cached"}), "1");
+  ASSERT_EQ(Send({{"DEL", "{k}gone"}, {"SET", "{k}new", "6"}}).back(), "OK");
+  EXPECT_EQ(Call({"MGET", "{k}new", "{k}deep", "{k}absent", "{k}cached", "{k}gone", long_key, "{k}deep"}),
+            "6 2 (nil) 1 (nil) 5 2");
+  EXPECT_EQ(Call({"GET", long_key}), "5");
+}
+
+TEST_F(ReadsAcrossShards, ARowThatWasCachedWithoutItsValueIsReadAgain) {
+  FillDeepLevels();
+  ASSERT_EQ(Call({"EXISTS", Key(0)}), ":1");
+  EXPECT_EQ(Call({"GET", Key(0)}), Value(0));
+}
+
+TEST_F(ReadsAcrossShards, ALargeRowIsCached) {
+  const std::string value = Noise(10 * kKiB);
+  ASSERT_EQ(Call({"SET", "k", value}), "OK");
+  HandOver();
+  ASSERT_EQ(Read("k"), Values{value});
+  const uint64_t before = batches();
+  ASSERT_GT(before, 0U);
+  EXPECT_EQ(Read("k"), Values{value});
+  EXPECT_EQ(batches(), before);
+}
+
+TEST_F(ReadsAcrossShards, AHandOffKeepsTheCachedRowsThatItDidNotTouch) {
+  ASSERT_EQ(Call({"MSET", "{k}kept", "1", "{k}changed", "2", "{k}deleted", "3"}), "OK");
+  HandOver();
+  ASSERT_EQ(Call({"MGET", "{k}kept", "{k}changed", "{k}deleted", "{k}added"}), "1 2 3 (nil)");
+  ASSERT_EQ(Send({{"DEL", "{k}deleted"}, {"MSET", "{k}changed", "4", "{k}added", "5"}}).back(), "OK");
+  HandOver();
+  const uint64_t before = batches();
+  EXPECT_EQ(Call({"GET", "{k}kept"}), "1");
+  EXPECT_EQ(batches(), before);
+  EXPECT_EQ(Call({"MGET", "{k}changed", "{k}deleted", "{k}added"}), "4 (nil) 5");
+  EXPECT_GT(batches(), before);
+}
+
+TEST_F(ReadsAcrossShards, ARowThatChangedTwoHandOffsAgoIsNotKept) {
+  for (const char* value : {"old", "new"}) {
+    ASSERT_EQ(Call({"SET", "{k}a", value}), "OK");
+    HandOver();
+    if (value == std::string("old")) Call({"GET", "{k}a"});
+  }
+  ASSERT_EQ(Call({"SET", "{k}b", "other"}), "OK");
+  HandOver();
+  EXPECT_EQ(Call({"GET", "{k}a"}), "new");
+}
+
+TEST_F(ReadsAcrossShards, AMetersRowsInTheTopAreLaidOverItsBundle) {
+  ASSERT_EQ(Call({"MSET", "{k}b", "1", "{k}d", "2", "{k}f", "3", "{k}h", "4"}), "OK");
+  HandOver();
+  ASSERT_EQ(Send({{"DEL", "{k}b"}, {"MSET", "{k}a", "5", "{k}f", "6", "{k}z", "7"}}).back(), "OK");
+  EXPECT_EQ(Call({"PREFIX", "{k}"}), "{k}a 5 {k}d 2 {k}f 6 {k}h 4 {k}z 7");
+  EXPECT_EQ(Call({"PREFIX", "{k}", "REV"}), "{k}z 7 {k}h 4 {k}f 6 {k}d 2 {k}a 5");
+  EXPECT_EQ(world.counter("top.scan_bundled"), 2U);
+  EXPECT_EQ(Call({"PREFIX", "{k}", "LIMIT", "4"}), "{k}a 5 {k}d 2 {k}f 6 {k}h 4");
+  EXPECT_EQ(Call({"PREFIX", "{k}", "LIMIT", "2", "AFTER", "{k}a"}), "{k}d 2 {k}f 6");
+}
+
+TEST_F(ReadsAcrossShards, AMeterWithALargeValueIsOnlyPartlyBundled) {
+  const std::string large = Noise(20 * kKiB);
+  ASSERT_EQ(Call({"MSET", "{k}a", "1", "{k}b", large, "{k}c", "2"}), "OK");
+  HandOver();
+  const probe::Reply reply = client.Call("write-1", {"PREFIX", "{k}"});
+  std::vector<std::string> texts;
+  for (const probe::Reply& item : reply.items) texts.push_back(item.text);
+  EXPECT_EQ(texts, (std::vector<std::string>{"{k}a", "1", "{k}b", large, "{k}c", "2"}));
+}
+
+}  // namespace
+}  // namespace tercet::whole::read_stage_test
