@@ -37,6 +37,7 @@ class LocalRun final : public Run {
   void PrefetchMayHold(uint64_t hash) const {
     if (!filter_.empty()) PrefetchFilter(filter(), hash);
   }
+  std::string_view filter() const { return {reinterpret_cast<const char*>(filter_.data()), filter_bytes()}; }
   const Table& table() const { return table_; }
   // What a state from this run's table stands for: itself, or a tombstone if its value is lost.
   std::string_view Effective(std::string_view state) const { return lost_.empty() ? state : UnlessLost(state); }
@@ -49,7 +50,6 @@ class LocalRun final : public Run {
     std::array<char, kFilterLineBytes> bytes;
   };
 
-  std::string_view filter() const { return {reinterpret_cast<const char*>(filter_.data()), filter_bytes()}; }
   std::string_view UnlessLost(std::string_view state) const;
 
   std::vector<FilterLine> filter_;

@@ -7,8 +7,10 @@
 #include "base/codec.h"
 #include "base/hash.h"
 #include "base/prefetch.h"
+#include "store/local_run.h"
 #include "store/room.h"
 #include "store/state.h"
+#include "top/top.h"
 
 namespace tercet {
 namespace {
@@ -19,6 +21,7 @@ constexpr uint64_t kUsualMostRowBytes = 4 * kKiB;
 constexpr uint64_t kMostRowBytes = 36 * kKiB;
 constexpr uint64_t kBytesPerBucket = 1 * kKiB;  // About five usual rows, in eight cells.
 constexpr uint64_t kLeastBytes = 16 * kKiB;
+constexpr uint64_t kShareOfChanges = 16;
 constexpr unsigned kMarkBits = 8;
 constexpr unsigned kPlaceShift = kMarkBits + 3;
 constexpr size_t kMostLines = 8;
@@ -45,16 +48,47 @@ struct [[gnu::packed]] RowCache::Header {
   uint16_t state_bytes = 0;
 };
 
+RowCache::Changes::Changes(std::shared_ptr<uint64_t> room, std::vector<std::string> filters)
+    : room_(std::move(room)), filters_(std::move(filters)) {
+  for (const std::string& filter : filters_) *room_ -= filter.size();
+}
+
+RowCache::Changes::~Changes() {
+  for (const std::string& filter : filters_) *room_ += filter.size();
+}
+
+bool RowCache::Changes::MayHold(std::string_view key) const {
+  return std::ranges::any_of(filters_,
+                             [hash = Hash(key)](const std::string& filter) { return FilterMayHold(filter, hash); });
+}
+
 RowCache::RowCache(uint64_t budget_bytes)
-    : bucket_count_(std::max(budget_bytes, kLeastBytes) / kBytesPerBucket),
+    : bucket_count_(std::max(budget_bytes - budget_bytes / kShareOfChanges, kLeastBytes) / kBytesPerBucket),
       ring_bytes_(bucket_count_ * (kBytesPerBucket - sizeof(Bucket))),
-      head_(ring_bytes_ + 1) {}
+      head_(ring_bytes_ + 1),
+      room_for_changes_(std::make_shared<uint64_t>(budget_bytes / kShareOfChanges)) {}
+
+std::unique_ptr<RowCache::Changes> RowCache::Succeed(Era& era, const Runs& runs) {
+  uint64_t bytes = 0;
+  for (const auto& run : runs) bytes += run->filter_bytes();
+  const bool filtered = std::ranges::none_of(runs, [](const auto& run) { return run->filter_bytes() == 0; });
+  if (!ring_ || !filtered || bytes > *room_for_changes_ || (era + 1) % (1U << kSuccessionBits) == 0) {
+    era = NewEra();
+    return nullptr;
+  }
+  ++era;
+  std::vector<std::string> filters;
+  for (const auto& run : runs) filters.emplace_back(LocalRun::Of(*run).filter());
+  return std::make_unique<Changes>(room_for_changes_, std::move(filters));
+}
+
+uint64_t RowCache::HashOf(std::string_view key, Era era) { return Hash(key, era >> kSuccessionBits); }
 
 RowCache::Bucket& RowCache::BucketOf(uint64_t hash) { return buckets_.get()[(hash >> 32) * bucket_count_ >> 32]; }
 
 uint64_t RowCache::Age(uint64_t cell) const { return head_ - (cell >> kPlaceShift); }
 
-const char* RowCache::RowAt(uint64_t cell) const { return ring_.get() + (cell >> kPlaceShift) % ring_bytes_; }
+char* RowCache::RowAt(uint64_t cell) const { return ring_.get() + (cell >> kPlaceShift) % ring_bytes_; }
 
 void RowCache::FindCells(KeyGroup<Probe>& probes) {
   for (const Probe& probe : probes) PrefetchLine(&BucketOf(probe.hash));
@@ -79,15 +113,20 @@ void RowCache::Find(std::span<Sought> group) {
   Renew();
   KeyGroup<Probe> probes;
   for (Sought& sought : group) {
-    if (sought.era != 0) probes.push_back({&sought, Hash(sought.key, sought.era)});
+    if (sought.era != 0) probes.push_back({&sought, HashOf(sought.key, sought.era)});
   }
   FindCells(probes);
   for (const Probe& probe : probes) {
     if (probe.cell == 0) continue;
-    const char* const at = RowAt(probe.cell);
-    const auto header = LoadRaw<Header>(at);
+    char* const at = RowAt(probe.cell);
+    auto header = LoadRaw<Header>(at);
     const std::string_view key(at + sizeof(Header), header.key_bytes);
-    if (header.era != probe.sought->era || key != probe.sought->key) continue;
+    if (key != probe.sought->key) continue;
+    if (header.era != probe.sought->era) {
+      const Top* top = probe.sought->top;
+      if (++header.era != probe.sought->era || top == nullptr || !top->KeptRow(key)) continue;
+      std::memcpy(at, &header, sizeof(Header));
+    }
     probe.sought->entry = {key, {key.data() + key.size(), header.state_bytes}};
     if (Age(probe.cell) > ring_bytes_ / 8 * 7) old_.push_back(probe);
   }
@@ -149,7 +188,7 @@ void RowCache::Write(Era era, std::string_view key, std::string_view head, std::
     ring_ = std::make_unique_for_overwrite<char[]>(ring_bytes_ + kCacheLineBytes);
   }
   const Header header{era, static_cast<uint16_t>(key.size()), static_cast<uint16_t>(head.size() + value.size())};
-  char* at = Allocate(Hash(key, era), sizeof(Header) + header.key_bytes + header.state_bytes);
+  char* at = Allocate(HashOf(key, era), sizeof(Header) + header.key_bytes + header.state_bytes);
   std::memcpy(at, &header, sizeof(Header));
   at += sizeof(Header);
   for (const std::string_view part : {key, head, value}) at += part.copy(at, part.size());

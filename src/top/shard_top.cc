@@ -106,9 +106,9 @@ void ShardTop::Forget(LogIndex covered) {
   floor_ = covered;
   const Instant now = context_.runtime.Now();
   floor_lasted_ = now - std::exchange(floor_moved_, now);
-  era_ = context_.rows->NewEra();
   gaps_ = nullptr;
-  if (covered > applied_) {
+  const bool skips = covered > applied_;
+  if (skips) {
     dead_ = nullptr;
     unseen_ = {};
   }
@@ -124,7 +124,15 @@ void ShardTop::Forget(LogIndex covered) {
     EndMerge();
   }
   Runs runs = *runs_;
-  std::erase_if(runs, [drop_upto](const auto& run) { return run->info().upto <= drop_upto; });
+  const auto first_dropped = std::ranges::find_if(runs, [&](const auto& run) { return run->info().upto <= drop_upto; });
+  // Only runs have filters.
+  if (skips || !on_offer_ || (!frozen_.empty() && frozen_.back().upto <= drop_upto) || (drop_all && active_writes_)) {
+    DropCachedRows();
+  } else if (first_dropped != runs.end()) {
+    changes_ = nullptr;
+    changes_ = context_.rows->Succeed(era_, Runs(first_dropped, runs.end()));
+  }
+  runs.erase(first_dropped, runs.end());
   SetRuns(std::move(runs));
   while (!frozen_.empty() && frozen_.back().upto <= drop_upto) {
     to_flush_ = nullptr;
@@ -140,6 +148,11 @@ void ShardTop::Forget(LogIndex covered) {
   Advance();
 }
 
+void ShardTop::DropCachedRows() {
+  era_ = context_.rows->NewEra();
+  changes_ = nullptr;
+}
+
 void ShardTop::NoteLoaded(LogIndex upto, uint64_t stamp) {
   stamp_ = stamp;
   if (upto <= knows_from_) return;
@@ -148,11 +161,13 @@ void ShardTop::NoteLoaded(LogIndex upto, uint64_t stamp) {
   unseen_ = {};
   ceiling_.reset();
   Forget(upto);
+  DropCachedRows();
 }
 
 void ShardTop::NoteSetBack(LogIndex at) {
   if (at <= set_back_at_) return;
   set_back_at_ = at;
+  DropCachedRows();
   time_.wall = last_wall_.first > at ? last_wall_.second : 0;
   if (time_.forgotten > time_.wall) time_.forgotten = 0;
 }

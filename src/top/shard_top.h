@@ -53,6 +53,7 @@ class ShardTop final : public Top, private TopBudget::Member {
   }
   const EntryIndex* MemtableIndex(size_t level) override;
   void PassDown(Sought& sought) const override;
+  bool KeptRow(std::string_view key) const override { return changes_ && !changes_->MayHold(key); }
   const Ceiling& UnseenVersions() override;
   void NoteVersionsUpTo(LogIndex index) override { notes_upto_ = index; }
   const std::shared_ptr<const Runs>& runs() const override { return runs_; }
@@ -85,6 +86,8 @@ class ShardTop final : public Top, private TopBudget::Member {
   std::optional<Row> PeekBeneathMemtables(std::string_view key, const Need& need);
   const Ceiling& CeilingBeneathMemtables();
   const Ceiling& DeepCeiling() const;
+
+  void DropCachedRows();
 
   // Starts whatever work is due. Safe to call at any time.
   void Advance();
@@ -133,7 +136,8 @@ class ShardTop final : public Top, private TopBudget::Member {
   std::pair<LogIndex, UnixMs> last_wall_;           // The last stamp of the time of day, and its record.
   std::optional<HandOffPacer::Account> unoffered_;  // The writes after `wanted_upto_`. A backup has none.
   RowCache::Era era_ = context_.rows->NewEra();
-  std::shared_ptr<DeepGaps> gaps_;  // Made by the first scan of an era.
+  std::unique_ptr<RowCache::Changes> changes_;  // Since the era before, if this one succeeds it.
+  std::shared_ptr<DeepGaps> gaps_;              // Made by the first scan of an era.
 
   LogIndex active_after_ = 0;
   std::optional<Instant> active_writes_;  // When the first arrived.

@@ -63,6 +63,8 @@ class Top {
   virtual const EntryIndex* MemtableIndex(size_t level) = 0;
   // For a key that no memtable or run has: says where in the row cache to look, or that it is absent.
   virtual void PassDown(Sought& sought) const = 0;
+  // Whether the key surely has the same row in the cache's present era as in the one before.
+  virtual bool KeptRow(std::string_view key) const = 0;
   // Of an owner's top: it bounds the versions at applied() that Tops::versions() may never have been told of.
   virtual const Ceiling& UnseenVersions() = 0;
   // An owner tells Tops::versions() of its own writes as it logs them, so Apply need not for records after `index`.
