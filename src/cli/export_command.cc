@@ -46,9 +46,18 @@ Result<> ReadArchive(const ExportFlags& flags, const transfer::RowSink& sink) {
   });
 }
 
-// A cluster that takes no writes answers reads alike, however far the other site has gone on. Only status knows.
+// A cluster that takes no writes answers reads alike, however far the other site has gone on. Status knows how far. A
+// gateway shows only that writes are refused.
+Result<> MentionRefusedWrites(transfer::Client& client, std::string_view key) {
+  return transfer::RefusalOfWrites(client, key).map([](const std::optional<std::string>& refusal) {
+    if (!refusal) return;
+    PrintNotice(refusal->starts_with("READONLY")
+                    ? "warning: the cluster may lack what another site has written. It says: " + *refusal
+                    : "warning: can't tell whether the cluster is a standby, which may lag. It says: " + *refusal);
+  });
+}
+
 Result<> MentionOtherSite(const DataFlags& data) {
-  if (!data.gateway.host.empty()) return {};
   const auto status = data.cluster.Open().and_then([](AdminSession session) { return session.Status(); });
   if (!status) return Fail(status.error());
   const auto restore = status->value("restore", nlohmann::ordered_json());
@@ -68,9 +77,9 @@ Result<> Export(const ExportFlags& flags) {
   const auto source = [&](const transfer::RowSink& sink) {
     if (!live) return ReadArchive(flags, sink);
     return flags.data.Use([&](transfer::Client& client) {
-      return MentionOtherSite(flags.data).and_then([&] {
-        return ReadCluster(client, flags.prefix, flags.slots, sink);
-      });
+      const bool has_status = flags.data.gateway.host.empty();
+      const Result<> warned = has_status ? MentionOtherSite(flags.data) : MentionRefusedWrites(client, flags.prefix);
+      return warned.and_then([&] { return ReadCluster(client, flags.prefix, flags.slots, sink); });
     });
   };
   return transfer::WriteExportFile(flags.out, source, PrintNotice).map([&flags](uint64_t rows) {

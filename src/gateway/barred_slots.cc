@@ -3,13 +3,15 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/unsent_writes.h"
+
 namespace tercet::gateway {
 namespace {
 
 constexpr const char* kBecause = "; an earlier command of this connection and slot was refused\r\n";
-constexpr std::string_view kLeftOut =
+constexpr std::string_view kLeftOut = ErrorOfUnsentWrite(
     "-UNCERTAIN this connection has not paused since a refusal, so its later writes to the slot will be run, and a "
-    "repeat of this one would land behind them; it was left out\r\n";
+    "repeat of this one would land behind them; it was left out\r\n");
 
 }  // namespace
 

@@ -1,6 +1,7 @@
 #include "gateway/dispatcher.h"
 
 #include "base/slot.h"
+#include "base/unsent_writes.h"
 #include "resp/commands/transaction.h"
 #include "resp/commands/versioned.h"
 #include "resp/connection/scan_commands.h"
@@ -20,7 +21,8 @@ constexpr std::string_view kOpenCluster =
     "DENIED the cluster has no password, so this gateway serves only its own machine; give the nodes a --users-file";
 constexpr std::string_view kOpenUser =
     "DENIED this user has no password, so only the gateway's own machine may use it; give it one in the users file";
-constexpr std::string_view kBehindFence = "-UNCERTAIN it is behind a fenced write, so it was not sent";
+constexpr std::string_view kBehindFence =
+    ErrorOfUnsentWrite("-UNCERTAIN it is behind a fenced write, so it was not sent");
 // Probes hold up all of a connection's commands, so after they have failed it stays with this process for a while.
 constexpr Duration kStayInDoubt = 60s;
 // A node takes no longer greeting from a stranger.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/unsent_writes.h"
+
 namespace tercet::gateway {
 namespace {
 
@@ -17,16 +19,19 @@ constexpr Duration kSiblingIsDoubtedAfter = 1500ms;
 std::string_view QuarantineCheck::ErrorOf(Verdict verdict) {
   switch (verdict) {
     case Verdict::kMayContinue:
-      return "UNCERTAIN this client has lost a connection in a transaction, so this write may be the rest of that; it "
-             "was not sent";
+      return ErrorOfUnsentWrite(
+          "UNCERTAIN this client has lost a connection in a transaction, so this write may be the rest of that; it "
+          "was not sent");
     case Verdict::kAfterCrash:
-      return "UNCERTAIN the gateway has just started after a crash, so this write may be a repeat of one that was "
-             "applied; it was not sent";
+      return ErrorOfUnsentWrite(
+          "UNCERTAIN the gateway has just started after a crash, so this write may be a repeat of one that was "
+          "applied; it was not sent");
     case Verdict::kDeserted:
       return "ERR the client hung up while it waited for a reply, so this write was not run";
     default:
-      return "UNCERTAIN this client has just lost a connection with replies unread, so this write may be a repeat of "
-             "one that was applied; it was not sent";
+      return ErrorOfUnsentWrite(
+          "UNCERTAIN this client has just lost a connection with replies unread, so this write may be a repeat of "
+          "one that was applied; it was not sent");
   }
 }
 

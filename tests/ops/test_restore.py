@@ -11,7 +11,7 @@ import redis
 
 from clients.test_users import change_secret
 from ops.test_archive import ROWS, export, folder, follow_manual, load, read, refusal, small_cluster  # noqa: F401
-from support.cluster import TERCET, Cluster
+from support.cluster import TERCET, Cluster, tercet
 
 
 def test_the_manuals_examples_work_as_written():
@@ -105,6 +105,19 @@ def test_an_export_of_a_site_that_takes_no_writes_says_so():
         assert "warning" not in cluster.run("export", "--out=out.jsonl").stderr
         cluster.run("demote")
         assert "was demoted" in cluster.run("export", "--out=out.jsonl").stderr
+
+
+def test_an_export_through_a_gateway_of_a_site_that_takes_no_writes_says_so():
+    def notices(site):
+        return tercet("export", "--connect", f"{site.host}:{site.port}", "--out=out.jsonl").stderr
+
+    with Cluster(Path("cluster").absolute(), shards=4, gateway=1) as cluster, \
+            Cluster(Path("standby").absolute(), shards=4, gateway=1) as standby:
+        leave_behind(cluster, standby)
+        assert "is a standby" in notices(standby) and "can't tell" not in notices(standby)
+        assert "warning" not in notices(cluster)
+        cluster.run("demote")
+        assert "was demoted" in notices(cluster)
 
 
 def test_a_promotion_with_no_admin_key_leaves_no_fence(tmp_path):

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/unsent_writes.h"
 
 namespace tercet::probe {
 namespace {
@@ -159,9 +160,8 @@ Request WatchedMulti(const std::vector<std::string>& keys, const std::vector<che
 bool Interpret(const Reply& reply, Request& request) {
   check::Operation& operation = request.operation;
   operation.error = reply.error_code();
-  if (operation.error == "UNCERTAIN" && reply.text.find(" it was not sent") != std::string::npos)
-    operation.error = "FENCED";
-  if (operation.error == "UNCERTAIN" && reply.text.ends_with("; it was left out")) operation.error = "LEFTOUT";
+  if (operation.error == "UNCERTAIN" && ErrorHasClause(reply.text, kNotSentClause)) operation.error = "FENCED";
+  if (operation.error == "UNCERTAIN" && ErrorHasClause(reply.text, kLeftOutClause)) operation.error = "LEFTOUT";
   if (!operation.error.empty() || (request.watches && reply.type == Reply::Type::kNil)) {
     const bool unknown = operation.error == "UNCERTAIN" || operation.error == "ABANDONED";
     operation.outcome = unknown ? check::Outcome::kUncertain : check::Outcome::kRefused;

@@ -66,6 +66,17 @@ Result<> ReadCluster(Client& cluster, std::string_view prefix, Slots slots, cons
   return read;
 }
 
+// A watch takes the way of a write, and needs only the right to read.
+Result<std::optional<std::string>> RefusalOfWrites(Client& cluster, std::string_view key) {
+  std::optional<std::string> refusal;
+  cluster.Send(Encoded({"WATCH", key}), [&refusal](wire::Reply reply) {
+    if (reply[0].type == Type::kError) refusal = Printable(reply[0].text);
+    return Result<>();
+  });
+  cluster.Send(Encoded({"UNWATCH"}), [](wire::Reply) { return Result<>(); });
+  return cluster.Await().map([&refusal] { return refusal; });
+}
+
 Result<> DeletePrefix(Client& cluster, std::string_view prefix, bool dry_run, uint64_t& keys, const Notice& notice) {
   Writes writes(cluster);
   Progress progress;

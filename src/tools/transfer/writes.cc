@@ -1,6 +1,7 @@
 #include "tools/transfer/writes.h"
 
 #include "base/transfer_patience.h"
+#include "base/unsent_writes.h"
 
 namespace tercet::transfer {
 namespace {
@@ -9,12 +10,6 @@ namespace {
 constexpr size_t kMostOpen = 16384;
 constexpr size_t kMostOpenBytes = 16 * kMiB;
 constexpr std::string_view kDigits = "0123456789abcdef";
-
-// The error of a write that is barred behind a fenced one goes on after those words.
-bool MayHaveRun(std::string_view error) {
-  return error.starts_with("UNCERTAIN") && error.find(" it was not sent") == std::string_view::npos &&
-         !error.ends_with("; it was left out");
-}
 
 }  // namespace
 
