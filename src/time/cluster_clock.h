@@ -66,6 +66,8 @@ class ClusterClock {
 
   // False for the first moments, in which it is worth waiting for other machines' answers.
   bool ready() const;
+  // It has just started after a stop of all nodes, and trusts the wall clocks as soon as the others have answered.
+  bool awaits_restarts() const;
   // Zero if the time is not known.
   UnixMs Earliest() const;
   std::optional<UnixMs> Latest() const;

@@ -11,6 +11,12 @@ bool ClusterClock::ready() const {
   return times_ || (seeking_since_ && runtime_.Now() - *seeking_since_ > kLongestRoundTrip + kSeekEvery);
 }
 
+// Longer would hold writes back for a node that is not coming, and must stay well under a gateway's deadline.
+bool ClusterClock::awaits_restarts() const {
+  constexpr Duration kRestartsWithin = 5s;
+  return times_ && times_->resumed && !unbounded() && runtime_.Now() - waiting_since_ < kRestartsWithin;
+}
+
 bool ClusterClock::lacks_votes() const {
   return ready() && guards_expiry() &&
          (!agreed() || Dispute() > 0s || ((unwitnessed_ > 0s || Unconfirmed() > 0s) && !awaits_witnesses()));

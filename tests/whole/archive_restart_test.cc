@@ -90,6 +90,30 @@ TEST_F(ArchiveRestart, OfAllButOneMachineGivesNoWriteToAnEarlierSecond) {
   EXPECT_TRUE(Succeeded(diary->CheckAll(archive, 1, 2s)));
 }
 
+class ArchivePowerCut : public ArchiveRestart, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(LastNodeLateByMs, ArchivePowerCut, testing::Values(0, 500, 2000),
+                         testing::PrintToStringParamName());
+
+TEST_P(ArchivePowerCut, UnderLoadLeavesNoHole) {
+  ASSERT_TRUE(Succeeded(archive.Start()));
+  diary.emplace(cluster, 10);
+  for (const Duration cut : {11s, 35s}) {
+    world.RunFor(6s);
+    CutPowerOf(cluster.Nodes());
+    world.RunFor(cut);
+    for (const std::string& name : cluster.Nodes()) {
+      if (name != "merge-1") Start(name);
+    }
+    world.RunFor(GetParam() * 1ms);
+    Start("merge-1");
+    ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+    ASSERT_TRUE(Succeeded(archive.AwaitPresent()));
+  }
+  EXPECT_EQ(world.counter("archive.breaks"), 0);
+  EXPECT_EQ(archive.Times().size(), 1);
+  EXPECT_TRUE(Succeeded(diary->CheckAll(archive, 3)));
+}
+
 class ArchiveRestartInHaste : public testing::TestWithParam<uint64_t> {};
 INSTANTIATE_TEST_SUITE_P(DebtLimitInMiB, ArchiveRestartInHaste, testing::Values(16, 32),
                          testing::PrintToStringParamName());

@@ -15,7 +15,8 @@ std::optional<TimeOfDay> TimeOfDayAt(const NodeContext& node);
 
 // Whether new writes wait a moment, since the archive needs to know their second.
 inline bool AwaitsSecond(const NodeContext& node) {
-  return node.control.archive().order().on() && (!node.clock.ready() || node.clock.awaits_witnesses());
+  return node.control.archive().order().on() &&
+         (!node.clock.ready() || node.clock.awaits_witnesses() || node.clock.awaits_restarts());
 }
 
 // The times that a shard's owner would log now. The time of day is the cluster's.
