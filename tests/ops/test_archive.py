@@ -1,13 +1,18 @@
 """The archive on real processes, in a folder and in MinIO: the manual's examples as they are written, and faults."""
 
 import fcntl
+import hashlib
+import hmac
 import json
 import os
 import shutil
+import ssl
 import subprocess
 import time
+from base64 import b64encode
 from contextlib import contextmanager
 from datetime import datetime, timedelta, timezone
+from http.client import HTTPSConnection
 from pathlib import Path
 
 import pytest
@@ -187,7 +192,8 @@ class Minio:
         os.makedirs("minio/history")
         os.mkdir("certs")
         subprocess.run(["openssl", "req", "-x509", "-noenc", "-subj", "/CN=minio", "-addext",
-                        "subjectAltName=IP:127.0.0.1", "-keyout", "certs/private.key", "-out", "s3-ca.pem"],
+                        "subjectAltName=IP:127.0.0.1,DNS:locked.localhost", "-keyout", "certs/private.key",
+                        "-out", "s3-ca.pem"],
                        check=True, capture_output=True)
         shutil.copy("s3-ca.pem", "certs/public.crt")
 
@@ -196,7 +202,7 @@ class Minio:
         Path("new").write_text(f"[default]\r\naws_access_key_id = tester\r\naws_secret_access_key = {secret}\r\n")
         os.rename("new", "s3-credentials")
         environment = {"MINIO_ROOT_USER": "tester", "MINIO_ROOT_PASSWORD": secret, "MINIO_UPDATE": "off",
-                       "MINIO_BROWSER": "off", "HOME": os.getcwd()}
+                       "MINIO_BROWSER": "off", "MINIO_DOMAIN": "localhost", "HOME": os.getcwd()}
         command = [minio_program(), "server", "--quiet", "--certs-dir=certs", f"--address=127.0.0.1:{self.port}"]
         with subprocess.Popen([*command, Path("minio").absolute()], env=environment) as server:
             try:
@@ -205,6 +211,53 @@ class Minio:
                 yield
             finally:
                 server.kill()
+
+    def put(self, secret, path, query="", body=b"", **headers):
+        """A signed request of the bucket's owner."""
+        now, body_hash = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime()), hashlib.sha256(body).hexdigest()
+        headers.update({"host": f"127.0.0.1:{self.port}", "x-amz-date": now, "x-amz-content-sha256": body_hash,
+                        "content-md5": b64encode(hashlib.md5(body).digest()).decode()})
+        names, scope = ";".join(sorted(headers)), f"{now[:8]}/us-east-1/s3/aws4_request"
+        lines = ["PUT", path, query, *(f"{name}:{headers[name]}" for name in sorted(headers)), "", names, body_hash]
+        request_hash = hashlib.sha256("\n".join(lines).encode()).hexdigest()
+        key = f"AWS4{secret}".encode()
+        for part in [*scope.split("/"), f"AWS4-HMAC-SHA256\n{now}\n{scope}\n{request_hash}"]:
+            key = hmac.digest(key, part.encode(), "sha256")
+        headers["authorization"] = (f"AWS4-HMAC-SHA256 Credential=tester/{scope},SignedHeaders={names},"
+                                    f"Signature={key.hex()}")
+        link = HTTPSConnection("127.0.0.1", self.port, context=ssl.create_default_context(cafile="s3-ca.pem"))
+        link.request("PUT", f"{path}?{query}", body, headers)
+        reply = link.getresponse()
+        assert reply.status == 200, reply.read()
+
+
+def test_s3_with_object_lock_and_a_virtual_host_takes_an_archive_that_restores():
+    minio, secret = Minio(), "secret+key"
+    flags = [f"--s3-endpoint=https://localhost:{minio.port}", "--s3-addressing=virtual-host",
+             f"--s3-ca-file={Path('s3-ca.pem').absolute()}", minio.flags[2]]
+    place = ["--from=s3://locked/prod", *flags]
+    large = {f"{{large}}{n}": {"value": b64encode(os.urandom(9 << 20)).decode()} for n in range(3)}
+    with minio.running(secret):
+        minio.put(secret, "/locked", **{"x-amz-bucket-object-lock-enabled": "true"})
+        minio.put(secret, "/locked", "object-lock=",
+                  b"<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled><Rule><DefaultRetention>"
+                  b"<Mode>COMPLIANCE</Mode><Days>1</Days></DefaultRetention></Rule></ObjectLockConfiguration>")
+        with Cluster(Path("cluster").absolute(), {"hand_off_after": "1s"}, shards=4,
+                     **dict(flag[2:].split("=") for flag in flags)) as cluster:
+            load(cluster, {**ROWS, **large})
+            started = cluster.run("archive", "start", "--to=s3://locked/prod", "--base-every=1s", "--keep-for=1s", *flags)
+            assert "keeps old versions" in started.stdout
+            first = listing(*place)["times"][0]["first"]
+            snapshot = cluster.run("snapshot", "create", "--to=s3://locked/prod", *flags).stdout.split()[-1]
+            wait_until(lambda: listing(*place)["times"][0]["first"] > first, what="a sweep")
+            cluster.run("archive", "stop")
+        assert list(Path("minio/locked").glob("**/part.2")), "no object was uploaded in parts"
+        with small_cluster("new") as new:
+            new.run("restore", snapshot, *place)
+            assert export("--dir=new") == {**ROWS, **large}
+        tercet("snapshot", "delete", snapshot, *place)
+        assert listing(*place)["snapshots"] == []
+        tercet("snapshot", "verify", *place)
 
 
 def test_s3_takes_large_objects_and_outlasts_a_restart_with_new_credentials():

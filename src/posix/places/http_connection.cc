@@ -27,7 +27,9 @@ auto Broken(int number) {
   return Fail(Code::kTimeout, std::generic_category().message(number != 0 ? number : ECONNRESET));
 }
 
-Result<Fd> Connect(const Address& server) {
+Result<Fd> Connect(Address server) {
+  // RFC 6761 gives all such names to loopback, but few resolvers know.
+  if (server.host.ends_with(".localhost")) server.host = "localhost";
   const auto endpoints = Resolve(server);
   if (!endpoints) return Fail(Code::kUnavailable, endpoints.error().message);
   int error = 0;

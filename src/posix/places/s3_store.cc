@@ -11,6 +11,7 @@
 
 #include "base/spelling.h"
 #include "base/text.h"
+#include "posix/endpoint.h"
 #include "posix/places/signature.h"
 #include "posix/threads.h"
 
@@ -44,7 +45,15 @@ Result<Server> ServerOf(const S3Options& options) {
   if (!address || rest.find_first_of("@/?#") != std::string::npos)
     return Fail(Code::kInvalid,
                 "--s3-endpoint must be a URL with no user and no path, such as https://s3.example:9000");
+  if (options.addressing == S3Options::Addressing::kVirtualHost && NumericEndpoint(*address))
+    return Fail(Code::kInvalid, "--s3-addressing=virtual-host needs a host's name in --s3-endpoint, and not a number");
   return Server{*address, tls, rest};
+}
+
+Server VirtualHostOf(const std::string& bucket, Server server) {
+  server.address.host.insert(0, bucket + '.');
+  server.authority.insert(0, bucket + '.');
+  return server;
 }
 
 // Empty if the text is no XML.
@@ -121,9 +130,11 @@ class S3Store final : public ObjectStore {
   // again.
   Result<HttpReply> Ask(const std::string& method, const std::optional<std::string>& name, const S3Query& query = {},
                         std::string_view body = {}, const std::string& range = "") {
-    const auto server = ServerOf(options_);
+    const bool in_path = options_.addressing == S3Options::Addressing::kPath;
+    const auto server =
+        ServerOf(options_).map([&](const Server& plain) { return in_path ? plain : VirtualHostOf(bucket_, plain); });
     if (!server) return Fail(server.error());
-    const std::string path = fmt::format("/{}/{}", bucket_, name ? prefix_ + *name : "");
+    const std::string path = fmt::format("{}/{}", in_path ? "/" + bucket_ : "", name ? prefix_ + *name : "");
     for (int tries = 1;; ++tries) {
       const auto credentials = Credentials();
       if (!credentials) return Fail(credentials.error());

@@ -1,10 +1,12 @@
 #include "posix/places/signature.h"
 
 #include <fmt/format.h>
+#include <openssl/evp.h>
 #include <openssl/sha.h>
 
 #include <algorithm>
 #include <array>
+#include <optional>
 #include <sstream>
 
 #include "base/calendar.h"
@@ -25,6 +27,15 @@ std::string Sha256(std::string_view bytes) {
   std::array<unsigned char, SHA256_DIGEST_LENGTH> hash{};
   SHA256(reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(), hash.data());
   return fmt::format("{:02x}", fmt::join(hash, ""));
+}
+
+// In base 64. Nothing if the system's policy forbids this hash.
+std::optional<std::string> Md5(std::string_view bytes) {
+  std::array<unsigned char, EVP_MAX_MD_SIZE> hash{};
+  unsigned size = 0;
+  if (EVP_Digest(bytes.data(), bytes.size(), hash.data(), &size, EVP_md5(), nullptr) != 1) return std::nullopt;
+  std::array<unsigned char, 2 * size_t{EVP_MAX_MD_SIZE}> text{};
+  return std::string(text.begin(), text.begin() + EVP_EncodeBlock(text.data(), hash.data(), static_cast<int>(size)));
 }
 
 std::string Escaped(std::string_view text, std::string_view plain = "-_.~") {
@@ -75,6 +86,8 @@ HttpRequest Signed(const S3Credentials& credentials, const std::string& region, 
                       .headers = {{"host", host}, {"x-amz-content-sha256", body_hash}, {"x-amz-date", time}},
                       .body = body};
   if (!credentials.session_token.empty()) request.headers["x-amz-security-token"] = credentials.session_token;
+  // A bucket with Object Lock demands a checksum of each object and part. Every imitator of S3 knows this one.
+  if (auto md5 = method == "PUT" ? Md5(body) : std::nullopt) request.headers["content-md5"] = std::move(*md5);
 
   std::string parameters;
   for (const auto& [name, value] : query)
