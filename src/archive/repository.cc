@@ -16,7 +16,8 @@ constexpr uint32_t kFormatVersion = 1;
 // One read has the head of nearly every object.
 constexpr uint64_t kFirstReadBytes = 16 * kKiB;
 constexpr uint64_t kMostHeadBytes = 1 * kGiB;
-constexpr uint64_t kFilePieceBytes = 8 * kMiB;
+// One stream of S3 takes about as long for so many bytes as for a request with none.
+constexpr uint64_t kWideRangeBytes = 2 * kMiB;
 
 // Every object but a deep file begins with this and an encoded struct.
 struct Header {
@@ -149,6 +150,18 @@ Result<Bytes> Repository::ReadExactly(const std::string& path, uint64_t offset, 
   if (!read) return Fail(read.error());
   if (read->size() != size) return Fail(Damaged(path));
   return Bytes(std::move(*read));
+}
+
+Result<Bytes> Repository::ReadWide(const std::string& path, uint64_t offset, uint64_t size) const {
+  if (store_->width() == 1 || size <= 2 * kWideRangeBytes) return ReadExactly(path, offset, size);
+  std::string whole(size, '\0');
+  const auto read = [&, into = whole.data()](size_t i) {
+    const uint64_t start = i * kWideRangeBytes;
+    return ReadExactly(path, offset + start, std::min(kWideRangeBytes, size - start)).map([&](const Bytes& range) {
+      std::ranges::copy(range.view(), into + start);
+    });
+  };
+  return ForEach((size + kWideRangeBytes - 1) / kWideRangeBytes, read).map([&] { return Bytes(std::move(whole)); });
 }
 
 Result<Bytes> Repository::ReadHead(const std::string& path) const {
@@ -357,7 +370,7 @@ Result<std::vector<std::vector<Record>>> Repository::ReadRecords(std::span<const
   const std::string path = pieces.front().object.Path();
   const uint64_t start = pieces.front().offset;
   const uint64_t size = pieces.back().offset + pieces.back().section.bytes - start;
-  const Result<Bytes> bytes = ReadExactly(path, start, size);
+  const Result<Bytes> bytes = ReadWide(path, start, size);
   if (!bytes) return Fail(bytes.error());
   std::vector<std::vector<Record>> sections;
   for (const Piece& piece : pieces) {

@@ -22,6 +22,8 @@ struct Piece {
 // object that is missing fails with kNotFound, and one that is damaged or foreign with kCorrupt. The error names it.
 class Repository {
  public:
+  static constexpr uint64_t kFilePieceBytes = 8 * kMiB;
+
   // Reads the label. `name` is the place as the operator wrote it.
   static Result<std::shared_ptr<Repository>> Open(std::shared_ptr<ObjectStore> store, const std::string& name);
   // The same, but it writes `label` if there is none, and refuses that of another cluster.
@@ -113,7 +115,7 @@ class Repository {
   // Fails unless all are there, and under no Ban. It reads none of them.
   Result<> CheckFilesOf(const Base& base) const;
 
-  // Gives the file's bytes a few megabytes at a time. Damage shows only at the end.
+  // Gives the file's bytes in pieces of kFilePieceBytes. Damage shows only at the end.
   Result<> ReadFile(ShardId shard, const ArchivedFile& file,
                     const std::function<Result<>(std::string_view)>& take) const;
   // These bytes are not verified.
@@ -153,6 +155,8 @@ class Repository {
   auto Insisting(const Call& call) const -> decltype(call());
   Result<std::string> Read(const std::string& path, uint64_t offset, uint64_t size) const;
   Result<Bytes> ReadExactly(const std::string& path, uint64_t offset, uint64_t size) const;
+  // The same, in ranges that go side by side if the store gains by that.
+  Result<Bytes> ReadWide(const std::string& path, uint64_t offset, uint64_t size) const;
   // The encoded struct that the object begins with.
   Result<Bytes> ReadHead(const std::string& path) const;
   Result<Label> ReadLabel() const;

@@ -25,6 +25,14 @@ struct RefusedSnapshot {
   std::string why;
 };
 
+// How far the backups have read what a snapshot needs.
+struct SnapshotProgress {
+  uint64_t request = 0;
+  uint64_t checked_bytes = 0;  // Of the files. The log is read before them.
+  uint64_t file_bytes = 0;
+  std::string last_restart;  // Why it had to choose other bases, if it had to.
+};
+
 struct ArchiveOrder {
   enum class Stage : uint8_t {
     kOff,
@@ -99,6 +107,7 @@ struct ArchiveReport {
   uint64_t awaits_bases = 0;         // The id of the command whose snapshot needs bases from after a purge, if any.
   bool keeps_old_versions = false;   // As in ObjectStore.
   ClockEra era = 0;                  // Of `now`, and so from every node.
+  SnapshotProgress snapshot_progress;
 };
 
 // The same seconds, in the fewest spans, in order.

@@ -87,4 +87,7 @@ inline constexpr Feature kEras{5};
 // An owner has about eight standbys. An older controller would gather them into two again whenever it led.
 inline constexpr Feature kEightStandbys{5};
 
+// Each backup checks the shards that it ships for a snapshot.
+inline constexpr Feature kSharedSnapshotChecks{5};
+
 }  // namespace tercet::features

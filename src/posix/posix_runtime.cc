@@ -25,9 +25,9 @@ namespace {
 // Enough reads in flight to keep an SSD busy.
 constexpr unsigned kReadThreads = 16;
 constexpr unsigned kFlushThreads = 2;
-constexpr unsigned kCopyThreads = 4;
+constexpr unsigned kCopyThreads = 8;  // An audit takes four.
 // More than one place keeps busy, so that one that hangs can be replaced by another.
-constexpr unsigned kArchiveThreads = 16;
+constexpr unsigned kArchiveThreads = 48;  // Each is one stream, of which S3 gives under 100 MB/s.
 constexpr unsigned kHelperThreads = 4;
 // Every write waits for the loop and the log several times, so they go before a crowd of workers on their core.
 constexpr int kWorkerNiceness = 5;

@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+import threading
 import time
 from contextlib import contextmanager
 from pathlib import Path
@@ -135,3 +136,47 @@ def test_a_demotion_stays_archived_while_slow_backups_stand_in():
         for _ in range(40):
             time.sleep(0.5)
             assert cluster.status()["archive"]["rounds"] == rounds
+
+
+def in_s3(s3, settings=None, **shape):
+    return Cluster(Path("cluster").absolute(), settings, **shape, **dict(flag[2:].split("=") for flag in s3.flags))
+
+
+@pytest.mark.parametrize("way", ["locked", "wants_virtual_host"])
+def test_a_bucket_with_rules_of_its_own_takes_objects_and_parts(way):
+    large = {f"{{large}}{n}": {"value": os.urandom(6 << 20).hex()} for n in range(3)}
+    with MockS3() as s3:
+        setattr(s3, way, True)
+        if s3.wants_virtual_host:
+            s3.flags.append("--s3-addressing=virtual-host")
+            assert "needs a host's name" in refusal("snapshot", "list", f"--from={s3.place}", *s3.flags)
+            s3.flags[0] = s3.flags[0].replace("127.0.0.1", "localhost")
+        with in_s3(s3, {"hand_off_after": "1s"}, shards=4) as cluster:
+            load(cluster, {**ROWS, **large})
+            cluster.run("snapshot", "create", f"--to={s3.place}", *s3.flags)
+        assert export(f"--from={s3.place}", *s3.flags) == {**ROWS, **large}
+
+
+def test_a_snapshot_whose_check_outlasts_retention_ends_and_shows_progress():
+    def overwrite():
+        while not ended.wait(0.05):
+            for tag in range(8):
+                client.set(f"{{m{tag}}}", os.urandom(50_000))
+
+    with MockS3() as s3, in_s3(s3, {"hand_off_after": "1s"}, shards=4, gateway=1) as cluster:
+        client, ended = redis.Redis(cluster.host, cluster.port), threading.Event()
+        writer = threading.Thread(target=overwrite)
+        writer.start()
+        try:
+            cluster.wait_status(lambda status: status["deep_bytes"] > 0)
+            s3.delay = 0.01
+            cluster.run("archive", "start", f"--to={s3.place}", "--base-every=1s", "--keep-for=1s", *s3.flags)
+            s3.file_delay = 8
+            said = cluster.run("snapshot", "create", f"--to={s3.place}", *s3.flags, timeout=60).stdout
+        finally:
+            ended.set()
+            writer.join()
+        s3.file_delay = 0
+        assert "the backups have checked" in said
+        assert s3.most_at_once["PUT files"] > len(cluster.nodes("backup")), "each uploaded one file at a time"
+        assert len(export(said.split()[-1], f"--from={s3.place}", *s3.flags)) == 8

@@ -6,6 +6,7 @@
 
 #include "archive/format.h"
 #include "archive/restore/messages.h"
+#include "archive/ship/snapshot_check.h"
 #include "cli/gateway/succession.h"
 #include "cluster/archive_link.h"
 #include "cluster/epoch_announcement.h"
@@ -71,7 +72,7 @@ using EncodedTypes = std::tuple<
     ReadForOwner, LendCeiling, ShortenLog, AskRoom, RecallManifest, RelayRecall, RelayListing, LogTime,
     // The archive.
     archive::Label, archive::Contents, archive::Receipt, archive::Base, archive::Snapshot, ArchiveLink::File, control::ArchiveRecord, control::StartArchive,
-    control::StopArchive, control::TakeSnapshot, FetchCommitted,
+    control::StopArchive, control::TakeSnapshot, FetchCommitted, archive::CheckShare,
     restore::AskChart, restore::Inspect, restore::Begin, restore::Load, restore::Shift, restore::Apply, restore::AskFences,
     // Between a gateway and a node.
     resp::link::Greeting, resp::link::Welcome, resp::link::Hail, resp::link::Sightings, resp::link::KnownGateways::Saved, Settled, resp::SlotTable,

@@ -66,6 +66,21 @@ TEST_F(Snapshots, TheyAreTakenWhileNodesAndControllersAreKilled) {
   EXPECT_EQ(archive.Verify(), "");
 }
 
+TEST_F(Snapshots, TheShareOfABackupThatStopsIsCheckedByAnother) {
+  for (ShardId shard = 0; shard < 8; ++shard) Put(cluster.TagIn(shard), Noise(100));
+  HandOver();
+  ASSERT_TRUE(Succeeded(archive.Start()));
+  const std::string taker = cluster.NameOf(cluster.PlacementOf(cluster.TagIn(0)).backups.at(0));
+  const std::string other = taker == "backup-1" ? "backup-2" : "backup-1";
+  ASSERT_TRUE(Succeeded(archive.TakeSnapshot()));
+  ASSERT_EQ(world.counter("archive.shares_checked"), 2);
+  Cut(taker, other);
+  const Result<std::string> id = archive.TakeSnapshot();
+  ASSERT_TRUE(Succeeded(id));
+  EXPECT_EQ(world.counter("archive.shares_passed_on"), 1);
+  EXPECT_THAT(archive.ExportSnapshot(*id).value(), testing::SizeIs(8));
+}
+
 TEST_F(Snapshots, OneOutlastsRetentionAndItsDeletionFreesItsRoom) {
   const std::string value = Noise(100 * kKiB);
   Put("in a file", value);

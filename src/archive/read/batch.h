@@ -9,11 +9,11 @@ template <class Item, class Content>
 class Batch {
  public:
   Batch(const Repository& place, std::function<Result<Content>(const Item&)> read,
-        std::function<Result<>(const Item&, const Content&)> take)
-      : place_(place), read_(std::move(read)), take_(std::move(take)) {}
+        std::function<Result<>(const Item&, const Content&)> take, uint64_t most_bytes = 16 * kMiB)
+      : place_(place), read_(std::move(read)), take_(std::move(take)), most_bytes_(most_bytes) {}
 
   bool Add(Item item, uint64_t bytes) {
-    if (bytes_ + bytes > kMostBytesAtOnce) std::ignore = Finish();
+    if (bytes_ + bytes > most_bytes_) std::ignore = Finish();
     items_.push_back(std::move(item));
     bytes_ += bytes;
     return outcome_.has_value();
@@ -31,11 +31,10 @@ class Batch {
   }
 
  private:
-  static constexpr uint64_t kMostBytesAtOnce = 16 * kMiB;
-
   const Repository& place_;
   const std::function<Result<Content>(const Item&)> read_;
   const std::function<Result<>(const Item&, const Content&)> take_;
+  const uint64_t most_bytes_;  // At once.
   std::vector<Item> items_;
   uint64_t bytes_ = 0;
   Result<> outcome_;

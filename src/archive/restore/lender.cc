@@ -44,20 +44,19 @@ void Lender::Call(NodeId merger, Task done) {
 void Lender::OnFetch(const deep::FetchChunk& fetch, Responder<deep::FetchChunk> respond) {
   const auto found = batches_.find(fetch.shard);
   if (found == batches_.end() || fetch.size > deep::FetchChunk::kMaxBytes) return respond(NotLent());
-  const auto read = [place = context_.place, scratch = context_.scratch, load_batch = found->second,
-                     fetch]() -> Result<Bytes> {
-    if (const archive::ArchivedFile* file = Archived(*load_batch, fetch.file))
-      return place->ReadPart(load_batch->source, *file, fetch.offset, fetch.size);
+  auto on_read = life_.Bind([this, respond = std::move(respond)](const Result<Bytes>& chunk) mutable {
+    respond(chunk);
+    if (!chunk) return Judge(chunk.error());
+    sent_bytes_ += chunk->size();
+    failing_since_.reset();
+  });
+  if (const archive::ArchivedFile* file = Archived(*found->second, fetch.file))
+    return ranges_.Read(found->second->source, *file, fetch.offset, fetch.size, std::move(on_read));
+  const auto read = [scratch = context_.scratch, load_batch = found->second, fetch]() -> Result<Bytes> {
     const auto file = scratch->Find(load_batch->source, fetch.file.id);
     return file ? file->ReadRaw(fetch.offset, fetch.size) : NotLent();
   };
-  context_.runtime.Compute(Pool::kArchive, read,
-                           life_.Bind([this, respond = std::move(respond)](const Result<Bytes>& chunk) mutable {
-                             respond(chunk);
-                             if (!chunk) return Judge(chunk.error());
-                             sent_bytes_ += chunk->size();
-                             failing_since_.reset();
-                           }));
+  context_.runtime.Compute(Pool::kArchive, read, std::move(on_read));
 }
 
 void Lender::OnDoubt(const deep::DoubtFile& doubt) {

@@ -4,6 +4,7 @@
 
 #include "archive/restore/context.h"
 #include "archive/restore/load_batch.h"
+#include "archive/restore/range_cache.h"
 #include "deep/common/messages.h"
 
 namespace tercet::restore {
@@ -29,6 +30,7 @@ class Lender {
   const Context& context_;
   Callback<const Error&> on_failure_;
   std::map<ShardId, std::shared_ptr<const LoadBatch>> batches_;
+  RangeCache ranges_{context_.runtime, context_.place};
   std::set<FileId> doubted_;  // They are being read again.
   std::optional<Instant> failing_since_;
   uint64_t sent_bytes_ = 0;

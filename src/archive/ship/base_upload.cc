@@ -15,8 +15,8 @@ constexpr uint64_t kPieceBytes = 4 * kMiB;
 }  // namespace
 
 std::shared_ptr<BaseUpload> BaseUpload::Begin(std::shared_ptr<const Repository> place, const FileStore& store,
-                                              ShardId shard, Manifest manifest) {
-  Base base{.info = {.shard = shard, .version = manifest.version, .covered = manifest.covered}};
+                                              ShardId shard, uint64_t chain, Manifest manifest) {
+  Base base{.info = {.shard = shard, .chain = {.id = chain}, .version = manifest.version, .covered = manifest.covered}};
   std::vector<std::shared_ptr<StoredFile>> sources;
   for (const FileInfo& file : deep::FilesOf(manifest)) {
     base.files.push_back({file, manifest.version});
@@ -26,13 +26,12 @@ std::shared_ptr<BaseUpload> BaseUpload::Begin(std::shared_ptr<const Repository> 
   return std::make_shared<BaseUpload>(std::move(place), std::move(base), std::move(sources));
 }
 
-Result<uint64_t> BaseUpload::Step() {
-  Result<uint64_t> copied = surveyed_ ? CopyPiece() : Survey().map([] { return uint64_t{0}; });
+std::shared_ptr<FileUpload> BaseUpload::TakeFile() {
   while (next_ < sources_.size() && sources_[next_] == nullptr) ++next_;
-  return copied;
+  if (next_ == sources_.size()) return nullptr;
+  return std::make_shared<FileUpload>(place_, shard(), base_.files[next_], std::move(sources_[next_]));
 }
 
-// Finds the files that the place has, and that retention will leave alone.
 Result<> BaseUpload::Survey() {
   const ShardId shard = base_.info.shard;
   const auto latest = place_->CheckLabel().and_then([&] { return place_->LatestBase(shard); });
@@ -70,30 +69,27 @@ Result<> BaseUpload::Survey() {
     base_.files[i].copied_for = found->second;
     sources_[i] = nullptr;
   }
-  surveyed_ = true;
   return {};
 }
 
-Result<uint64_t> BaseUpload::CopyPiece() {
-  const ArchivedFile& file = base_.files[next_];
+Result<uint64_t> FileUpload::Step() {
   if (!writer_) {
-    auto created = place_->Create(file.Path(base_.info.shard));
+    auto created = place_->Create(file_.Path(shard_));
     if (!created) return Fail(created.error());
     writer_ = std::move(*created);
-    hash_.emplace();
   }
-  const auto piece = sources_[next_]->ReadRaw(hash_->bytes(), std::min(kPieceBytes, file.info.bytes - hash_->bytes()));
+  const auto piece = source_->ReadRaw(hash_.bytes(), std::min(kPieceBytes, bytes() - hash_.bytes()));
   if (!piece) return Fail(piece.error());
-  hash_->Add(piece->view());
+  hash_.Add(piece->view());
   if (const Result<> written = writer_->Append(piece->view()); !written) return Fail(written.error());
-  if (hash_->bytes() < file.info.bytes) return piece->size();
+  if (hash_.bytes() < bytes()) return piece->size();
 
-  const std::shared_ptr<StoredFile> source = std::exchange(sources_[next_], nullptr);
-  if (hash_->value() != file.info.hash) {
+  const std::shared_ptr<StoredFile> source = std::exchange(source_, nullptr);
+  if (hash_.value() != file_.info.hash) {
     // This marks the file as damaged, so that the node fetches another copy.
-    for (auto verify = source->Verifier(file.info); verify(kPieceBytes) == false;) {
+    for (auto verify = source->Verifier(file_.info); verify(kPieceBytes) == false;) {
     }
-    return Fail(Code::kCorrupt, fmt::format("a file of shard {} is damaged on this node", base_.info.shard));
+    return Fail(Code::kCorrupt, fmt::format("a file of shard {} is damaged on this node", shard_));
   }
   return std::exchange(writer_, nullptr)->Finish().map([&] { return uint64_t{piece->size()}; });
 }

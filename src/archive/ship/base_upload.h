@@ -6,34 +6,51 @@
 
 namespace tercet::archive {
 
-// Copies those files of one manifest that the place lacks, in steps. Until it has, it keeps them on the node's disk.
-// Calls of Step block, and come from one thread at a time.
+// Copies one file to the place, in steps. Step and the destructor block, and come from one thread at a time.
+class FileUpload {
+ public:
+  FileUpload(std::shared_ptr<const Repository> place, ShardId shard, const ArchivedFile& file,
+             std::shared_ptr<StoredFile> source)
+      : place_(std::move(place)), shard_(shard), file_(file), source_(std::move(source)) {}
+
+  // Returns how many bytes it copied.
+  Result<uint64_t> Step();
+  bool finished() const { return source_ == nullptr; }
+  uint64_t bytes() const { return file_.info.bytes; }
+
+ private:
+  const std::shared_ptr<const Repository> place_;
+  const ShardId shard_;
+  const ArchivedFile file_;
+  std::shared_ptr<StoredFile> source_;
+  std::unique_ptr<ObjectWriter> writer_;
+  ContentHash hash_;
+};
+
+// The files of one manifest that the place lacks. Until they are copied, it keeps them on the node's disk.
 class BaseUpload {
  public:
   // Null unless every file is here and sound.
   static std::shared_ptr<BaseUpload> Begin(std::shared_ptr<const Repository> place, const FileStore& store,
-                                           ShardId shard, Manifest manifest);
+                                           ShardId shard, uint64_t chain, Manifest manifest);
 
   BaseUpload(std::shared_ptr<const Repository> place, Base base, std::vector<std::shared_ptr<StoredFile>> sources)
       : place_(std::move(place)), base_(std::move(base)), sources_(std::move(sources)) {}
 
-  // Returns how many bytes it copied.
-  Result<uint64_t> Step();
-  bool finished() const { return surveyed_ && next_ == sources_.size(); }
-  // Its `info` has only what the manifest tells.
+  // Finds the files that the place has, and that retention will leave alone. Blocks.
+  Result<> Survey();
+  // The next of the others, or null. Requires: Survey has succeeded.
+  std::shared_ptr<FileUpload> TakeFile();
+  ShardId shard() const { return base_.info.shard; }
+  uint64_t chain() const { return base_.info.chain.id; }
+  // Its `info` has only the chain's id, and what the manifest tells.
   const Base& base() const { return base_; }
 
  private:
-  Result<> Survey();
-  Result<uint64_t> CopyPiece();
-
   const std::shared_ptr<const Repository> place_;
   Base base_;
-  std::vector<std::shared_ptr<StoredFile>> sources_;  // For each of the base's files. Null once the place has it.
-  bool surveyed_ = false;
+  std::vector<std::shared_ptr<StoredFile>> sources_;  // For each of the base's files. Null if it needs no upload.
   size_t next_ = 0;
-  std::unique_ptr<ObjectWriter> writer_;
-  std::optional<ContentHash> hash_;
 };
 
 // Writes the base of a finished upload. Blocks. Fails with kStale if another backup has meanwhile written a later one,

@@ -41,6 +41,10 @@ Archiver::Archiver(ShipperParts parts) : parts_(std::move(parts)) {
   parts_.peers.Serve<AskFences>(life_.Bind([this](const Process&, const AskFences& ask, Responder<AskFences> respond) {
     respond(shipper_ && shipper_->label().id == ask.label_id ? shipper_->fences().Answer() : AskFences::Reply());
   }));
+  parts_.peers.Serve<CheckShare>(life_.Bind([this](const Process&, CheckShare share, Responder<CheckShare> respond) {
+    if (shipper_ && shipper_->run() == share.run) return shipper_->OnAsk(std::move(share), std::move(respond));
+    respond(Fail(Code::kUnavailable, "this backup has no part in that run of the archive"));
+  }));
 }
 
 Shipper::Shipper(const ShipperParts& parts)
@@ -55,6 +59,12 @@ Shipper::Shipper(const ShipperParts& parts)
                parts.clock,
                parts.order.run,
                std::min(kMostWaitingBytes, parts.settings.memtable_bytes / 4)},
+      uploader_(parts.runtime, parts.settings,
+                {[this] { return ChooseBase(); },
+                 [this](const BaseUpload& upload) {
+                   return !foreign_ && WriterOf(upload.shard(), upload.chain()) != nullptr;
+                 },
+                 [this](const Base& base) { uploaded_[base.info.shard] = base; }}),
       ticker_(parts.runtime, kTick, [this] { Tick(); }),
       log_ticker_(parts.runtime, kLogTick, [this] { ShipLog(); }) {
   Check();
@@ -62,7 +72,6 @@ Shipper::Shipper(const ShipperParts& parts)
 
 Shipper::~Shipper() {
   place_->Abandon();
-  if (upload_) DropUpload();
   DropSpareSnapshot();
 }
 
@@ -74,9 +83,15 @@ void Shipper::Describe(ArchiveReport& report) const {
   report.awaits_bases = awaits_bases_;
   report.refused_snapshot = refused_snapshot_;
   if (shards_.Find(0) != nullptr) report.sweep_error = sweep_error_;
-  report.bytes_per_second = shipped_bytes_ / std::max<uint64_t>((parts_.runtime.Now() - began_) / 1s, 1);
+  report.bytes_per_second =
+      (shipped_bytes_ + uploader_.copied_bytes()) / std::max<uint64_t>((parts_.runtime.Now() - began_) / 1s, 1);
   for (const JobState& job : jobs_) {
     if (report.error.empty()) report.error = job.error;
+  }
+  if (report.error.empty()) report.error = uploader_.error();
+  if (draft_check_) {
+    report.snapshot_progress = {cut_for_, draft_check_->checked_bytes(), draft_check_->file_bytes(), last_restart_};
+    if (report.error.empty()) report.error = draft_check_->error();
   }
   for (const Job job : {Job::kCheck, Job::kLog}) {
     const std::optional<Instant>& since = jobs_.at(static_cast<size_t>(job)).running_since;
@@ -132,22 +147,27 @@ void Shipper::Begin(Job job, Work work, Done done) {
 }
 
 void Shipper::Tick() {
+  checker_.Tick();
   if (!checked_) return Check();
   if (!parts_.order.on()) return;
   DropSpareSnapshot();
   for (ShardId shard = 0; shard < parts_.map.shards.size(); ++shard) {
-    if (Ships(shard)) {
+    if (ShipperOf(shard) == parts_.peers.self()) {
       shards_.Get(shard, context_, shard).Tick();
     } else {
       shards_.Take(shard);
     }
+  }
+  if (shards_.Find(0) == nullptr || !parts_.order.snapshot_due || parts_.order.snapshot != cut_for_) {
+    draft_check_.reset();
+    checked_draft_.reset();
   }
   Resume();
   NoteForeignHistory();
   if (foreign_) return;
   NoteIfBehind();
   Fetch();
-  CopyFiles();
+  uploader_.Advance();
   PublishBases();
   AuditIfDue();
   if (shards_.Find(0) != nullptr && shards_.Find(0)->proven()) {
@@ -176,15 +196,15 @@ void Shipper::NoteIfBehind() {
   });
 }
 
-bool Shipper::Ships(ShardId shard) {
+std::optional<Process> Shipper::ShipperOf(ShardId shard) const {
   const std::optional<Placement>& active = parts_.map.shards[shard].active;
-  if (!active) return false;
+  if (!active) return std::nullopt;
   const auto first = std::ranges::find_if(active->backups, [this](const Process& backup) {
     if (backup != parts_.peers.self() && std::ranges::count(parts_.cut_off, backup.node) != 0) return false;
     const NodeInfo* node = parts_.map.Find(backup.node);
     return node != nullptr && node->up && node->process == backup;
   });
-  return first != active->backups.end() && *first == parts_.peers.self();
+  return first != active->backups.end() ? std::optional(*first) : std::nullopt;
 }
 
 ChainWriter* Shipper::WriterOf(ShardId shard, uint64_t chain) {
@@ -287,51 +307,23 @@ void Shipper::CutLog() {
   outgoing_ = std::make_shared<const LogObject>(std::move(object));
 }
 
-void Shipper::ChooseBase() {
+std::shared_ptr<BaseUpload> Shipper::ChooseBase() {
+  if (foreign_) return nullptr;
   const std::vector<ShardId>& ids = shards_.ids();
-  for (size_t left = ids.size(); left > 0 && !upload_; --left) {
+  for (size_t left = ids.size(); left > 0; --left) {
     const ShardId shard = ids[base_turn_++ % ids.size()];
     const ChainWriter* writer = shards_.Find(shard)->writer();
-    if (writer == nullptr || uploaded_.contains(shard)) continue;
+    if (writer == nullptr || uploaded_.contains(shard) || uploader_.Has(shard)) continue;
     const bool due = writer->BaseDue(parts_.order.base_every_ms);
     if (!due && parts_.order.snapshot == 0) continue;
     std::optional<Manifest> manifest = parts_.whole_manifest(shard);
     if (!manifest || !writer->Accepts(*manifest)) continue;
     // A snapshot would keep what a purge has erased.
     if (!due && !writer->PurgedSinceBase(*manifest)) continue;
-    upload_ = BaseUpload::Begin(place_, *parts_.files, shard, std::move(*manifest));
-    upload_chain_ = writer->chain().id;
+    if (auto upload = BaseUpload::Begin(place_, *parts_.files, shard, writer->chain().id, std::move(*manifest)))
+      return upload;
   }
-}
-
-void Shipper::CopyFiles() {
-  if (!MayBegin(Job::kFiles)) return;
-  if (upload_ && WriterOf(upload_->base().info.shard, upload_chain_) == nullptr) return DropUpload();
-  if (!upload_) ChooseBase();
-  if (!upload_) return;
-  Begin(
-      Job::kFiles, [upload = upload_](const Repository&) { return upload->Step(); },
-      [this, began = parts_.runtime.Now()](const Result<uint64_t>& bytes) {
-        if (!bytes) return DropUpload();
-        shipped_bytes_ += *bytes;
-        if (upload_->finished()) {
-          Base& base = uploaded_[upload_->base().info.shard] = upload_->base();
-          base.info.chain.id = upload_chain_;
-          upload_.reset();
-        }
-        const Instant next = began + Duration(1s) * *bytes / parts_.settings.copy_bytes_per_second;
-        state(Job::kFiles).not_before = next;
-        parts_.runtime.After(std::max<Duration>(next - parts_.runtime.Now(), 0s), life_.Bind([this] { CopyFiles(); }));
-      });
-}
-
-// An unfinished object is removed as its writer goes, which may hang. No upload begins meanwhile, or such calls would
-// take all the threads, and leave none to ship the log or to look for fences.
-void Shipper::DropUpload() {
-  state(Job::kFiles).running_since = parts_.runtime.Now();
-  parts_.runtime.Offload(
-      Pool::kArchive, [upload = std::move(upload_)]() mutable { upload.reset(); },
-      life_.Bind([this] { state(Job::kFiles).running_since.reset(); }));
+  return nullptr;
 }
 
 void Shipper::PublishBases() {
@@ -407,39 +399,90 @@ void Shipper::OnAudited(const std::vector<Claim>& claims, const Findings& findin
   }
 }
 
+// It cuts, drafts, has the draft checked, and writes it.
 void Shipper::TakeSnapshot() {
   const uint64_t request = parts_.order.snapshot;
   if (!parts_.order.snapshot_due || request == snapshot_.request || !MayBegin(Job::kSnapshot)) return;
   if (std::exchange(cut_for_, request) != request) {
     cut_.reset();
-    snapshot_check_ = std::make_shared<SnapshotCheck>();
+    purges_.clear();
+    last_restart_.clear();
   }
-  if (!cut_) {
-    const UnixMs now = parts_.clock.Steady();
-    if (now == 0) return;
-    return Begin(
-        Job::kSnapshot, [](const Repository& place) { return LeastTimeForId(place); },
-        [this, now](const Result<UnixMs>& least) {
-          if (!least) return;
-          const std::string id = SnapshotId(std::max(now, *least), static_cast<uint16_t>(parts_.runtime.Random()));
-          scan::CutPositions(parts_.runtime, parts_.peers, parts_.map,
-                             Running(Job::kSnapshot, [this, id, now](const auto& positions) {
-                               if (positions) cut_ = {{cut_for_, id}, now, *positions};
-                             }));
-        });
+  if (!cut_) return CutSnapshot();
+  if (checked_draft_) {
+    const auto write = [id = cut_->snapshot.id, draft = checked_draft_, marked = Marks(), purges = purges_,
+                        nonce = static_cast<uint32_t>(parts_.runtime.Random())](const Repository& place) {
+      return WriteSnapshot(place, id, *draft, marked, purges, nonce);
+    };
+    return Begin(Job::kSnapshot, write, [this](const Result<>& written) {
+      // A place that is full must be swept.
+      draft_check_.reset();
+      checked_draft_.reset();
+      if (!written) return OnSnapshotFailed(written.error());
+      snapshot_ = cut_->snapshot;
+    });
   }
+  if (draft_check_) return;
+  const auto draft = [run = run(), cut = *cut_, marked = Marks(), purges = purges_](const Repository& place) {
+    return DraftSnapshot(place, run, cut, marked, purges);
+  };
+  Begin(Job::kSnapshot, draft, [this](const Result<std::optional<Snapshot>>& drafted) {
+    if (!drafted) return OnSnapshotFailed(drafted.error());
+    if (*drafted) CheckDraft(**drafted);
+  });
+}
+
+void Shipper::CutSnapshot() {
+  const UnixMs now = parts_.clock.Steady();
+  if (now == 0) return;
   Begin(
-      Job::kSnapshot,
-      [run = run(), cut = *cut_, marked = Marks(), check = snapshot_check_,
-       nonce = static_cast<uint32_t>(parts_.runtime.Random())](const Repository& place) {
-        return TryWriteSnapshot(place, run, cut, marked, *check, nonce);
-      },
-      [this](const Result<bool>& written) {
-        if (snapshot_check_->met_old_base()) awaits_bases_ = cut_for_;
-        if (written.value_or(false)) snapshot_ = cut_->snapshot;
-        if (!written && written.error().code == Code::kCorrupt) refused_snapshot_ = {cut_for_, written.error().message};
-        if (!written && written.error().code == Code::kStale) cut_.reset();
+      Job::kSnapshot, [](const Repository& place) { return LeastTimeForId(place); },
+      [this, now](const Result<UnixMs>& least) {
+        if (!least) return;
+        const std::string id = SnapshotId(std::max(now, *least), static_cast<uint16_t>(parts_.runtime.Random()));
+        scan::CutPositions(parts_.runtime, parts_.peers, parts_.map,
+                           Running(Job::kSnapshot, [this, id, now](const auto& positions) {
+                             if (positions) cut_ = {{cut_for_, id}, now, *positions};
+                           }));
       });
+}
+
+// A log object has the shards of one backup, so shares by shipper read each object once.
+void Shipper::CheckDraft(Snapshot draft) {
+  const Process& self = parts_.peers.self();
+  const bool shared = features::kSharedSnapshotChecks.In(parts_.version());
+  std::vector<NodeId> checkers(draft.shards.size());
+  for (ShardId shard = 0; shard < checkers.size(); ++shard)
+    checkers[shard] = (shared ? ShipperOf(shard).value_or(self) : self).node;
+  draft_check_ = std::make_unique<SharedCheck>(parts_.runtime, parts_.peers, run(), std::move(draft), checkers,
+                                               std::bind_front(&Shipper::OnDraftChecked, this));
+}
+
+void Shipper::OnDraftChecked(const Result<std::vector<LogFinding>>& findings) {
+  Snapshot draft = draft_check_->draft();
+  const Result<> sound = findings.and_then([&](const std::vector<LogFinding>& found) {
+    for (size_t shard = 0; shard < found.size(); ++shard) {
+      if (found[shard].purge.done_at != 0) purges_[draft.shards[shard].base.info.chain.id] = found[shard].purge;
+    }
+    // A standby's snapshot gets the time by which its keys expire, and not that of the clocks.
+    if (const UnixMs held = std::ranges::min(found, {}, &LogFinding::held_at).held_at; held != 0) draft.time = held;
+    Result<> follow = CheckBasesFollowPurges(draft, purges_);
+    if (!follow) awaits_bases_ = cut_for_;
+    return follow;
+  });
+  if (sound) {
+    checked_draft_ = std::make_shared<const Snapshot>(std::move(draft));
+    return;
+  }
+  draft_check_.reset();
+  last_restart_ = sound.error().message;
+  // No call of this job is under way during a check, and its state holds the error for status.
+  Running(Job::kSnapshot, [this](const Result<>& failed) { OnSnapshotFailed(failed.error()); })(sound);
+}
+
+void Shipper::OnSnapshotFailed(const Error& error) {
+  if (error.code == Code::kCorrupt) refused_snapshot_ = {cut_for_, error.message};
+  if (error.code == Code::kStale) cut_.reset();
 }
 
 // A stand-in may have taken one for the same command, which names only the first.
@@ -456,6 +499,7 @@ void Shipper::SweepIfDue() {
   const Instant now = parts_.runtime.Now();
   const Duration every =
       std::min<Duration>(std::chrono::milliseconds(parts_.order.base_every_ms / 2), kLongestBetweenSweeps);
+  if (draft_check_) return;
   if (parts_.order.only_for_snapshot() || (swept_at_ && now - *swept_at_ < every) || !MayBegin(Job::kSweep)) return;
   Begin(
       Job::kSweep,

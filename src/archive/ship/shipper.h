@@ -4,10 +4,11 @@
 #include <map>
 
 #include "archive/ship/audit.h"
-#include "archive/ship/base_upload.h"
 #include "archive/ship/fence_watch.h"
+#include "archive/ship/shared_check.h"
 #include "archive/ship/shipped_shard.h"
 #include "archive/ship/snapshot_writer.h"
+#include "archive/ship/uploader.h"
 #include "base/version.h"
 
 namespace tercet::archive {
@@ -29,7 +30,7 @@ struct ShipperParts {
 };
 
 // One backup's part in one run of the archive. It ships the shards of which it is the first backup that is up: their
-// log in one object a second, and their bases one at a time. Whoever ships the first shard also takes snapshots and
+// log in one object a second, and their bases. Whoever ships the first shard also takes snapshots and
 // sweeps the place.
 //
 // Two backups may ship a shard at once. Both write only what has committed, under names of their own, so neither needs
@@ -44,13 +45,14 @@ class Shipper {
   void OnApplied(const Record& record) {
     if (ShippedShard* shard = shards_.Find(record.shard())) shard->OnApplied(record);
   }
+  void OnAsk(CheckShare share, Responder<CheckShare> respond) { checker_.OnAsk(std::move(share), std::move(respond)); }
   void Describe(ArchiveReport& report) const;
   const Label& label() const { return place_->label(); }
   const FenceWatch& fences() const { return fences_; }
 
  private:
   // One call of each kind is under way at a time.
-  enum class Job : uint8_t { kCheck, kResume, kLog, kFiles, kBases, kAudit, kSnapshot, kSweep };
+  enum class Job : uint8_t { kCheck, kResume, kLog, kBases, kAudit, kSnapshot, kSweep };
   struct JobState {
     std::optional<Instant> running_since;
     std::optional<Instant> trying_since;  // The start of the first call since the last that succeeded.
@@ -78,21 +80,23 @@ class Shipper {
   void Tick();
   void NoteForeignHistory();
   void NoteIfBehind();
-  bool Ships(ShardId shard);
+  std::optional<Process> ShipperOf(ShardId shard) const;
   ChainWriter* WriterOf(ShardId shard, uint64_t chain);
   void Check();
   void Resume();
   void Fetch();
   void ShipLog();
   void CutLog();
-  void CopyFiles();
-  void ChooseBase();
-  void DropUpload();
+  std::shared_ptr<BaseUpload> ChooseBase();
   void PublishBases();
   bool Marks() const;
   void AuditIfDue();
   void OnAudited(const std::vector<Claim>& claims, const Findings& findings);
   void TakeSnapshot();
+  void CutSnapshot();
+  void CheckDraft(Snapshot draft);
+  void OnDraftChecked(const Result<std::vector<LogFinding>>& findings);
+  void OnSnapshotFailed(const Error& error);
   void DropSpareSnapshot();
   void SweepIfDue();
 
@@ -114,8 +118,7 @@ class Shipper {
   std::shared_ptr<const LogObject> outgoing_;  // It is tried until it is written, since later ones build on it.
 
   size_t base_turn_ = 0;
-  std::shared_ptr<BaseUpload> upload_;
-  uint64_t upload_chain_ = 0;
+  Uploader uploader_;
   std::map<ShardId, Base> uploaded_;  // They wait for their chains to be archived far enough.
 
   Instant next_audit_ = Instant::max();
@@ -124,7 +127,12 @@ class Shipper {
 
   uint64_t cut_for_ = 0;  // The request.
   std::optional<Cut> cut_;
-  std::shared_ptr<SnapshotCheck> snapshot_check_;
+  KnownPurges purges_;
+  // While there is a draft, nothing is swept. Or else a check that outlasts `keep_for` would lose its bases each time.
+  std::unique_ptr<SharedCheck> draft_check_;
+  std::shared_ptr<const Snapshot> checked_draft_;
+  std::string last_restart_;  // As in SnapshotProgress.
+  ShareChecker checker_{parts_.runtime, place_};
   TakenSnapshot snapshot_;
   RefusedSnapshot refused_snapshot_;
   uint64_t awaits_bases_ = 0;  // These two are as in ArchiveReport.

@@ -5,6 +5,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "archive/read/route.h"
 #include "archive/ship/audit.h"
 #include "archive/ship/chain_tip.h"
 
@@ -43,6 +44,65 @@ Result<> CheckBasesRemain(const Repository& place, const Snapshot& snapshot) {
   });
 }
 
+bool PrecedesPurge(const BaseInfo& base, const KnownPurges& purges) {
+  const auto purge = purges.find(base.chain.id);
+  return purge != purges.end() && purge->second.done_at > base.version;
+}
+
+// Copies the records that follow the snapshot's bases. The copy sorts just before the object, so routes take it
+// instead.
+Result<> WriteCleanCopy(const Repository& place, const Snapshot& snapshot, std::span<const Piece> pieces,
+                        const std::vector<std::vector<Record>>& sections, uint32_t nonce) {
+  Contents contents;
+  std::vector<std::string> bodies(pieces.size());
+  for (size_t i = 0; i < pieces.size(); ++i) {
+    Section& section = contents.sections.emplace_back(pieces[i].section);
+    section.after = std::max(section.after, snapshot.shards[section.shard].base.info.covered);
+    for (const Record& record : sections[i]) {
+      if (record.index() > section.after) bodies[i] += record.bytes().view();
+    }
+    section.bytes = bodies[i].size();
+  }
+  return place.WriteLog({pieces.front().object.time, pieces.front().object.nonce - nonce - 1}, contents, bodies);
+}
+
+// Sees to it that the snapshot keeps no log object with records from before a purge.
+Result<> LeaveOutPurgedLog(const Repository& place, Snapshot& snapshot, const KnownPurges& purges, uint32_t nonce) {
+  std::vector<Route> routes;
+  std::vector<LogIndex> cuts;
+  for (const auto& [base, position] : snapshot.shards) {
+    routes.emplace_back(base.info, Route::Goal{.index = position});
+    // A base of release 0.4.0 does not name its purge.
+    const auto purge = purges.find(base.info.chain.id);
+    cuts.push_back(std::max(base.manifest.erasure.cut, purge != purges.end() ? purge->second.cut : 0));
+  }
+  if (std::ranges::max(cuts) == 0) return {};
+  Result<> copied;
+  const auto visit = [&](const LogName& name, const Result<std::vector<Piece>>& pieces) {
+    if (name.time > snapshot.log.last) return false;
+    if (!pieces) return true;  // A route that needs this object names it.
+    std::vector<Piece> needed;
+    bool precedes_purge = false;
+    for (const Piece& piece : *pieces) {
+      const ShardId shard = piece.section.shard;
+      if (shard >= routes.size()) continue;
+      precedes_purge |= piece.section.after < cuts[shard];
+      if (routes[shard].Offer(piece)) needed.push_back(piece);
+    }
+    if (precedes_purge) snapshot.unkept.push_back(name);
+    if (!precedes_purge || needed.empty()) return true;
+    copied = place.ReadRecords(needed).and_then(
+        [&](const auto& sections) { return WriteCleanCopy(place, snapshot, needed, sections, nonce); });
+    return copied.has_value();
+  };
+  Result<> outcome =
+      place.WalkLog(snapshot.log.first, Repository::Order::kOldestFirst, visit).and_then([&] { return copied; });
+  for (const Route& route : routes) outcome = outcome.and_then([&] { return route.Outcome(place); });
+  return outcome.map_error([](const Error& error) {
+    return error.code == Code::kNotFound ? Error{Code::kStale, error.message} : error;
+  });
+}
+
 }  // namespace
 
 Result<UnixMs> LeastTimeForId(const Repository& place) {
@@ -53,8 +113,16 @@ Result<UnixMs> LeastTimeForId(const Repository& place) {
   });
 }
 
-Result<bool> TryWriteSnapshot(const Repository& place, uint64_t run, const Cut& cut, bool marked, SnapshotCheck& check,
-                              uint32_t nonce) {
+Result<> CheckBasesFollowPurges(const Snapshot& snapshot, const KnownPurges& purges) {
+  for (const auto& [base, position] : snapshot.shards) {
+    if (PrecedesPurge(base.info, purges))
+      return Fail(Code::kStale, fmt::format("shard {} has no base from after the last purge yet", base.info.shard));
+  }
+  return {};
+}
+
+Result<std::optional<Snapshot>> DraftSnapshot(const Repository& place, uint64_t run, const Cut& cut, bool marked,
+                                              const KnownPurges& purges) {
   std::vector<ShardId> shards(cut.positions.size());
   std::iota(shards.begin(), shards.end(), ShardId{0});
   auto chain_tips = FindChainTips(place, shards);
@@ -65,9 +133,9 @@ Result<bool> TryWriteSnapshot(const Repository& place, uint64_t run, const Cut& 
     const Chain& chain = found->second.base.info.chain;
     // A salvage after the cut may have given up some of what it has.
     if (chain.run != run || chain.salvaged > cut.positions[shard].epoch) return NoBase(shard);
-    if (found->second.end.section.end.index < cut.positions[shard].index) return false;
-    if (!check.PrecedesPurge(found->second.base.info)) continue;
-    if (marked) return false;
+    if (found->second.end.section.end.index < cut.positions[shard].index) return std::nullopt;
+    if (!PrecedesPurge(found->second.base.info, purges)) continue;
+    if (marked) return std::nullopt;
     return Fail(Code::kUnavailable,
                 "the snapshot waits for bases from after the last purge. If that lasts, restart the controllers "
                 "with this release");
@@ -87,14 +155,18 @@ Result<bool> TryWriteSnapshot(const Repository& place, uint64_t run, const Cut& 
   if (!findings) return Fail(findings.error());
   // The shard's backup soon finds the same, and begins a new chain.
   if (!findings->flaws.empty()) return Fail(Code::kStale, findings->flaws.begin()->second.error.message);
-  if (const Result<> sound = check.Run(place, snapshot, nonce); !sound) return Fail(sound.error());
-  const std::string& id = cut.snapshot.id;
+  return CheckBasesFollowPurges(snapshot, purges).map([&] { return std::optional(std::move(snapshot)); });
+}
+
+Result<> WriteSnapshot(const Repository& place, const std::string& id, Snapshot snapshot, bool marked,
+                       const KnownPurges& purges, uint32_t nonce) {
+  if (Result<> clean = LeaveOutPurgedLog(place, snapshot, purges, nonce); !clean) return clean;
   const Result<> written =
       place.WriteSnapshot(id, snapshot).and_then([&] { return CheckBasesRemain(place, snapshot); }).and_then([&] {
         return marked ? place.WriteMark(id, snapshot) : Result<>();
       });
-  if (written) return true;
-  return place.RemoveWithMark(SnapshotPath(id)).and_then([&]() -> Result<bool> { return Fail(written.error()); });
+  if (written) return {};
+  return place.RemoveWithMark(SnapshotPath(id)).and_then([&] { return written; });
 }
 
 }  // namespace tercet::archive

@@ -1,6 +1,8 @@
 #pragma once
 
-#include "archive/ship/snapshot_check.h"
+#include <map>
+
+#include "archive/repository.h"
 
 namespace tercet::archive {
 
@@ -14,10 +16,20 @@ struct Cut {
 // The least time whose id sorts after those of all the place's snapshots. Clocks that were set back show less.
 Result<UnixMs> LeastTimeForId(const Repository& place);
 
-// Writes the snapshot, unless the place has yet to get the log up to the cut, or the bases that follow a purge. Returns
-// whether it did. Blocks. Fails with kStale if no base of the run leads to the cut, so that it takes a later one, and
-// otherwise as SnapshotCheck::Run does, which gets `nonce`.
-Result<bool> TryWriteSnapshot(const Repository& place, uint64_t run, const Cut& cut, bool marked, SnapshotCheck& check,
-                              uint32_t nonce);
+// The last purge that the log has shown to be done, by chain.
+using KnownPurges = std::map<uint64_t, Erasure>;
+
+// Fails with kStale if the snapshot would keep what a purge has erased.
+Result<> CheckBasesFollowPurges(const Snapshot& snapshot, const KnownPurges& purges);
+
+// Chooses the snapshot's bases. Gives nothing if the place has yet to get the log up to the cut, or the bases that
+// follow a purge. Blocks. Fails with kStale if no base of the run leads to the cut, so that it takes a later one.
+Result<std::optional<Snapshot>> DraftSnapshot(const Repository& place, uint64_t run, const Cut& cut, bool marked,
+                                              const KnownPurges& purges);
+
+// Writes a draft that has been checked. What it needs of a log object from before a purge is copied, under a name that
+// the random `nonce` sets apart. Blocks. Fails with kStale if something that it needs has gone.
+Result<> WriteSnapshot(const Repository& place, const std::string& id, Snapshot snapshot, bool marked,
+                       const KnownPurges& purges, uint32_t nonce);
 
 }  // namespace tercet::archive

@@ -182,7 +182,21 @@ Result<AdminReply> Archivist::Handle(const TakeSnapshot& request) {
     Change(next);
   }
   const std::string awaited = Awaited();
-  return Waiting(awaited.empty() ? "saving the instant" : awaited);
+  return Waiting(awaited.empty() ? DescribeSnapshotProgress() : awaited);
+}
+
+// The command prints each text that is new, so this goes in steps.
+std::string Archivist::DescribeSnapshotProgress() const {
+  constexpr uint64_t kStepPercent = 5;
+  for (const Node* backup : BackupsThatAreUp()) {
+    const SnapshotProgress& progress = reports_.at(backup->id()).snapshot_progress;
+    if (progress.request != order().snapshot || progress.file_bytes == 0) continue;
+    const uint64_t percent = std::min(progress.checked_bytes, progress.file_bytes) * 100 / progress.file_bytes;
+    return fmt::format("saving the instant: the backups have checked {}% of {}{}", percent - percent % kStepPercent,
+                       FormatSize(static_cast<double>(progress.file_bytes)),
+                       progress.last_restart.empty() ? "" : ", and began again since " + progress.last_restart);
+  }
+  return "saving the instant";
 }
 
 void Archivist::AdvanceSnapshot() {

@@ -73,6 +73,7 @@ class Archivist : public Operation {
   std::optional<Result<AdminReply>> OutcomeOf(uint64_t request) const;
   // Why the present can't be read yet, or nothing.
   std::string Awaited() const;
+  std::string DescribeSnapshotProgress() const;
   AdminReply Waiting(const std::string& state) const;
   void AdvanceSnapshot();
   // A backup of release 0.4.0 writes a base only when it is due, so it is told of a shorter time while a snapshot
