@@ -73,6 +73,7 @@ struct ShardEntry {
   std::optional<Placement> active;  // Empty only while the cluster is being created.
   std::optional<Proposal> proposal;
   std::vector<NodeId> readers;  // The backups that hold a whole tree, and so are listed for clients.
+  bool awaits_merger = false;   // A merge node that has the files is expected back. See deep/holder/deferral.h.
 
   friend bool operator==(const ShardEntry&, const ShardEntry&) = default;
 };

@@ -45,7 +45,7 @@ class StepWriter {
 
   void AddShard(ShardId id) {
     const ShardEntry& entry = map_.shards[id];
-    MapStep::Shard shard{.id = id};
+    MapStep::Shard shard{.id = id, .awaits_merger = entry.awaits_merger};
     if (entry.active) {
       shard.active = Index(*entry.active);
       for (uint32_t i = 0; i < entry.active->backups.size(); ++i) {
@@ -111,7 +111,7 @@ Placement Resolve(const MapStep& step, const MapStep::Indexed& indexed) {
 }
 
 ShardEntry Resolve(const MapStep& step, const MapStep::Shard& shard) {
-  ShardEntry entry;
+  ShardEntry entry{.awaits_merger = shard.awaits_merger};
   if (shard.active) {
     entry.active = Resolve(step, *shard.active);
     for (const uint32_t i : shard.readers) entry.readers.push_back(entry.active->backups[i].node);

@@ -29,6 +29,7 @@ struct MapStep {
     std::optional<Placement> unsettled;
     Assurance assurance = Assurance::kNone;
     CommitPoint reached;
+    bool awaits_merger = false;
   };
 
   std::optional<MapVersion> base;  // Empty: the step is a whole map.

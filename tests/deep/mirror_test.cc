@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <list>
+
 #include "deep/rig.h"
 
 namespace tercet::deep::mirror_test {
@@ -241,6 +243,34 @@ TEST(History, GoesShardByShardAndTheFewestCopiesFirst) {
     EXPECT_EQ(rig.holder("b1").Covered(shard), std::nullopt);
     EXPECT_TRUE(rig.world.RunUntil([&] { return rig.holder("b1").Covered(shard).has_value(); }, 1s));
   }
+}
+
+TEST(History, ComesFromAllItsSourcesAtOnce) {
+  constexpr ShardId kSources = 5;
+  constexpr uint64_t kSourceRate = 4 * kMiB;
+  Rig rig;
+  std::list<PuppetFiles> servers;
+  Runs runs;
+  uint64_t bytes = 0;
+  for (ShardId shard = 0; shard < kSources; ++shard) {
+    const std::string name = "p" + std::to_string(shard);
+    const Placement placement = rig.NextPlacement({name}, {"b1"}, name);
+    servers.emplace_back(rig.node(name), CopyRate(kSourceRate));
+    Manifest manifest{.version = 9, .covered = 12};
+    for (LogIndex upto = manifest.covered; upto > 0; --upto) {
+      runs.push_back(MakeRun(*rig.node(name).store, rig.Values(0, 20, 100'000), upto - 1, upto, shard));
+      manifest.runs.push_back(runs.back()->info());
+      bytes += runs.back()->info().LiveBytes();
+    }
+    rig.node(name).peers->Send(NodeIdOf("b1"), Publish{shard, placement, manifest, 2});
+  }
+  const auto all_whole = [&rig] {
+    for (ShardId shard = 0; shard < kSources; ++shard) {
+      if (!rig.holder("b1").Covered(shard)) return false;
+    }
+    return true;
+  };
+  EXPECT_TRUE(rig.world.RunUntil(all_whole, Duration(1s) * bytes / (4 * kSourceRate)));
 }
 
 }  // namespace

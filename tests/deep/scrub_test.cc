@@ -208,6 +208,16 @@ TEST_F(Scrubbing, AFormerHolderGoesOnlyAfterTheOthersAreVerified) {
   ExpectAllDataOn("b1");
 }
 
+TEST_F(Scrubbing, AFormerHolderThatDoesNotSayWhatItHasGoesOnlyAfterAllIsVerified) {
+  rig_.Place({"m1"}, {"b1", "b2"});
+  ASSERT_TRUE(rig_.Settle());
+  Rot("b1");
+  rig_.Kill("b2");
+  rig_.Place({"m1"}, {"b1"});
+  ASSERT_TRUE(rig_.world.RunUntil([this] { return rig_.committed().sources.size() == 2; }, 20s));
+  EXPECT_EQ(Repairs("b1"), 1U);
+}
+
 TEST_F(Scrubbing, ChangesOfEpochDoNotStartTheVerifyingAgain) {
   rig_.settings.copy_bytes_per_second = 4 * kMiB;
   rig_.Start("b1");

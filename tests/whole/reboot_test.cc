@@ -1,4 +1,4 @@
-// A backup that is down keeps its shards for ten minutes, as far as they are safe without it.
+// The old files of a holder that is down wait for ten minutes, as far as its shards are safe without it.
 
 #include "whole/harness/disks.h"
 #include "whole/harness/script.h"
@@ -19,11 +19,16 @@ class Reboot : public Script, public testing::WithParamInterface<uint32_t> {
   Reboot()
       : Script({.shards = kShards, .writes = 3, .merges = 3, .backups = 6, .controllers = 2, .zones = GetParam()}) {}
 
-  void SetUp() override {
+  void Fill(int values_in_a_shard) {
     Script::SetUp();
-    for (ShardId shard = 0; shard < kShards; ++shard) Put(cluster.TagIn(shard), value);
+    for (ShardId shard = 0; shard < kShards; ++shard) {
+      for (int i = 0; i < values_in_a_shard; ++i) Put(cluster.TagIn(shard) + std::string(i, '+'), value);
+    }
     HandOver();
     ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  }
+  void SetUp() override {
+    Fill(1);
     const Placement placement = cluster.PlacementOf(key);
     const size_t voter = placement.HasMember(placement.backups.at(0)) ? 0 : 1;
     absent = cluster.NameOf(placement.backups.at(voter));
@@ -230,6 +235,113 @@ TEST_P(LongReboot, ALaterRebootHasItsOwnTenMinutes) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Zones, LongReboot, testing::Values(3));
+
+class MergerReboot : public Reboot {
+ protected:
+  void SetUp() override {
+    Fill(8);
+    world.RunFor(30s);
+    absent = cluster.MergerOf(key);
+    other = cluster.NameOf(cluster.PlacementOf(key).backups.at(0));
+    pulled_before = world.counter("deep.pulled_bytes");
+    verified_before = world.counter("deep.scrubbed_bytes");
+    went_at = world.Now();
+  }
+  void CutPowerFor(Duration length) {
+    cluster.host(absent).CutPower();
+    world.RunFor(length);
+    ASSERT_NE(cluster.MergerOf(key), absent);
+    ASSERT_EQ(Pulled(), 0U);
+  }
+  void WriteMeanwhile() {
+    const std::set<FileId> old_files = ListedFiles(cluster, 0);
+    Put(key + "new", "v");
+    HandOver();
+    ASSERT_NE(ListedFiles(cluster, 0), old_files);
+    EXPECT_TRUE(Read(key) == Values{value});
+  }
+  void ExpectNothingOldWasRead() {
+    ExpectThreeCopiesSoon();
+    world.RunFor(1min);
+    EXPECT_EQ(cluster.MergerOf(key), absent);
+    EXPECT_LT(Pulled(), kValueBytes / 10);
+    EXPECT_LT(world.counter("deep.scrubbed_bytes") - verified_before, kValueBytes / 10);
+    EXPECT_EQ(NodesWith(cluster, 0, *ListedFiles(cluster, 0).begin()).size(), 3U);
+    EXPECT_TRUE(Read(key + "new") == Values{"v"});
+  }
+
+  uint64_t verified_before = 0;
+};
+
+TEST_P(MergerReboot, AShortCrashHasNothingOldRead) {
+  CutPowerFor(4s);
+  WriteMeanwhile();
+  Start(absent);
+  ExpectNothingOldWasRead();
+}
+
+TEST_P(MergerReboot, AFreezeHasNothingOldRead) {
+  cluster.host(absent).Pause(true);
+  world.RunFor(30s);
+  WriteMeanwhile();
+  cluster.host(absent).Pause(false);
+  ExpectNothingOldWasRead();
+}
+
+TEST_P(MergerReboot, StatusSaysHowToEndTheWait) {
+  CutPowerFor(30s);
+  const nlohmann::json status = cluster.Status().value();
+  EXPECT_EQ(status.at("shards").at("single_copy"), 0);
+  EXPECT_THAT(status.at("not_healthy_because").dump(), AllOf(HasSubstr(absent), HasSubstr("tercet remove")));
+  EXPECT_TRUE(Succeeded(cluster.Remove(absent, 15s)));
+  ExpectThreeCopiesSoon();
+}
+
+TEST_P(MergerReboot, TheLossOfABackupEndsTheWait) {
+  CutPowerFor(30s);
+  cluster.host(other).CutPower();
+  world.RunFor(3s);
+  ExpectCopies(2);
+}
+
+TEST_P(MergerReboot, ABlankReturnEndsTheWait) {
+  CutPowerFor(30s);
+  Wipe(absent);
+  Start(absent);
+  ExpectThreeCopiesSoon();
+}
+
+TEST_P(MergerReboot, GarbageEndsTheWait) {
+  CutPowerFor(30s);
+  for (int i = 0; i < 3; ++i) Put(key + std::string(i, '+'), value);
+  HandOver();
+  world.RunFor(3s);
+  ExpectCopies(3);
+}
+
+INSTANTIATE_TEST_SUITE_P(Zones, MergerReboot, testing::Values(0, 3));
+
+using LongMergerReboot = MergerReboot;
+
+TEST_P(LongMergerReboot, FiveMinutesAndANewLeaderHaveNothingOldRead) {
+  CutPowerFor(2min);
+  for (const std::string& name : cluster.controllers()) Start(name);
+  RunUntilAbsentFor(5min);
+  WriteMeanwhile();
+  Start(absent);
+  ExpectNothingOldWasRead();
+}
+
+TEST_P(LongMergerReboot, TheWaitEndsAfterTenMinutesWhoeverLeads) {
+  CutPowerFor(5min);
+  for (const std::string& name : cluster.controllers()) Start(name);
+  RunUntilAbsentFor(9min);
+  EXPECT_EQ(Pulled(), 0U);
+  RunUntilAbsentFor(10min + 10s);
+  ExpectThreeCopiesSoon();
+}
+
+INSTANTIATE_TEST_SUITE_P(Zones, LongMergerReboot, testing::Values(3));
 
 // With no other backup to take its place, the cluster has all the copies that its machines allow.
 TEST_F(Script, ABackupThatNobodyCanReplaceKeepsItsPlaceInAHealthyCluster) {

@@ -13,6 +13,7 @@ constexpr Duration kCrashGrace = 1500ms;
 constexpr Duration kStartGrace = 5s;
 constexpr Duration kBackupGrace = 20s;
 constexpr Duration kLeavingGrace = 30s;
+constexpr Duration kShardsReturnWithin = 20s;  // To a merge node that is back, and no longer shaky.
 // Most nodes do not die at once. More likely the network has split, and copying would be wasted.
 constexpr Duration kMassGrace = 60s;
 
@@ -42,6 +43,8 @@ Condition Assessor::Assess(const Node& node) const {
           .leaving = node.report.leaving,
           .disk_full = diagnosis.disk_full,
           .shaky = runtime_.Now() < finding.shaky_until || slow_node_detector_.Unproven(node),
+          .just_back = node.info().role == Role::kMerge &&
+                       runtime_.Now() < std::max(finding.since, finding.shaky_until) + kShardsReturnWithin,
           .throttling = node.report.load.throttling,
           .stalled = diagnosis.stalled || !node.record.address_fault.empty(),
           .capacity = diagnosis.capacity,
@@ -73,7 +76,8 @@ Presence Assessor::PresenceOf(const Node& node) const {
   const bool replaced = newcomer_at_[static_cast<size_t>(node.info().role)] > finding.since - kCrashGrace;
   if (replaced || node.absence() >= kLongestAbsence) return Presence::kGone;
   if (absence < kBackupGrace) return Presence::kDown;
-  return node.info().role == Role::kBackup && !node.record.placeholder ? Presence::kAwaited : Presence::kGone;
+  if (node.info().role == Role::kWrite || node.record.placeholder) return Presence::kGone;
+  return node.info().role == Role::kBackup ? Presence::kAwaited : Presence::kDown;
 }
 
 }  // namespace tercet::control

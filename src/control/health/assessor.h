@@ -9,7 +9,7 @@
 
 namespace tercet::control {
 
-// The longest that any shard waits for a backup. See placement/absence.h.
+// The longest that any shard waits for a holder. See placement/absence.h.
 inline constexpr Duration kLongestAbsence = 10min;
 
 // Turns what is known of a node into the condition that placement goes by.

@@ -7,6 +7,7 @@
 
 #include "cluster/features.h"
 #include "cluster/trial.h"
+#include "control/placement/absence.h"
 #include "control/placement/rest.h"
 
 namespace tercet::control {
@@ -127,8 +128,9 @@ void Membership::CountAbsences() {
   if (runtime_.Now() < absences_counted_at_ + kStep) return;
   absences_counted_at_ += kStep;
   for (const auto& [id, node] : roster_.nodes()) {
-    if (node.info().role != Role::kBackup) continue;
+    if (node.info().role == Role::kWrite) continue;
     if (!model_.Of(id).alive()) {
+      if (node.info().role == Role::kMerge && !IsAwaitedMerger(model_, id)) continue;
       roster_.SetAbsence(id, std::min(node.absence() + kStep, kLongestAbsence));
     } else if (node.reported() && node.report.deep.missing_bytes == 0 &&
                runtime_.Now() > detector_.Of(id).since + kStep) {

@@ -107,6 +107,11 @@ void ClusterModel::NoteShardBytes(uint64_t bytes) {
 
 bool ClusterModel::NoteFiles(ShardId shard, Files files) {
   Shard& state = shards_[shard];
+  std::erase_if(state.kept_while_away, [&files](NodeId node) { return !Contains(files.unreleased, node); });
+  for (const NodeId node : files.unreleased) {
+    if (!Of(node).alive() && !OnceHeld(shard, node) && !KeptWhileAway(shard, node))
+      state.kept_while_away.push_back(node);
+  }
   if (state.files == files) return false;
   std::erase_if(state.once_whole,
                 [&files](NodeId node) { return !Names(files.holders, node) && !Contains(files.unreleased, node); });
@@ -131,7 +136,10 @@ bool ClusterModel::NoteFiles(ShardId shard, Files files) {
 }
 
 void ClusterModel::NoteEmptyDisk(NodeId node) {
-  for (Shard& shard : shards_) std::erase(shard.once_whole, node);
+  for (Shard& shard : shards_) {
+    std::erase(shard.once_whole, node);
+    std::erase(shard.kept_while_away, node);
+  }
 }
 
 bool ClusterModel::IsWhole(ShardId shard, const Process& holder) const {

@@ -33,6 +33,7 @@ struct Condition {
   bool leaving = false;
   bool disk_full = false;
   bool shaky = false;       // It has come and gone of late.
+  bool just_back = false;   // A merge node that has come up of late, and may yet get its shards back.
   bool throttling = false;  // Debt slows its writers, so it serves less than is asked of it.
   // Alive, but unable to do any duty: its disk takes no writes, or clients can't reach it. Its votes and copies can't
   // be counted on, so it loses every duty that another node can take.
@@ -178,6 +179,9 @@ class ClusterModel {
   const std::vector<NodeId>& former_holders(ShardId shard) const { return shards_[shard].former_holders; }
   const std::vector<NodeId>& unreleased(ShardId shard) const { return shards_[shard].files.unreleased; }
   bool HasFiles(ShardId shard) const { return shards_[shard].files.whole.has_value(); }
+  // It lost the shard before this leader's time, has been seen down since, and has yet to be released.
+  bool KeptWhileAway(ShardId shard, NodeId node) const { return Contains(shards_[shard].kept_while_away, node); }
+  bool HeardOfFiles(ShardId shard) const { return !shards_[shard].files.holders.empty(); }  // From an owner.
   bool IsWhole(ShardId shard, const Process& holder) const;
   // Whether the holder is known not to be whole.
   bool Lacks(ShardId shard, const Process& holder) const;
@@ -192,6 +196,7 @@ class ClusterModel {
   struct Shard {
     std::optional<Placement> placement;
     std::vector<NodeId> former_holders;  // The latest last.
+    std::vector<NodeId> kept_while_away;
     Files files;
     std::vector<Process> tried;  // See FellShort.
     std::vector<NodeId> once_whole;

@@ -168,6 +168,9 @@ class Staffing {
       if (!KeepsFiles(node, Role::kMerge, Presence::kAway)) continue;
       if (kept == nullptr || Defects(node) < Defects(*kept)) kept = &node;
     }
+    // The balance would leave a few shards with their substitutes, which would then have to copy them.
+    const Worker* back = AwaitedMerger(model_, shard_);
+    if (back != nullptr && back->sound() && Takes(*back, Duty::kMerger) && Defects(*back) == 0) kept = back;
     const bool anchors = anchor_ != nullptr && anchor_->role == Role::kMerge;
     if (anchors && (kept == nullptr || Defects(*anchor_) <= Defects(*kept))) kept = anchor_;
     if (kept == nullptr || Defects(*kept) > 0) {

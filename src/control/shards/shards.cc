@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "cluster/copies.h"
 #include "cluster/salvage_rank.h"
+#include "control/placement/absence.h"
 #include "control/placement/layout.h"
 #include "control/placement/repair.h"
 
@@ -131,6 +132,8 @@ ShardEntry Shards::EntryOf(ShardId id) const {
   if (Lapsed(shard)) entry.proposal.reset();
   if (entry.proposal) entry.proposal->reached = shard.record.reached;
   if (!entry.active) return entry;
+  const bool awaited = id < publisher_.map().shards.size() && publisher_.map().shards[id].awaits_merger;
+  entry.awaits_merger = AwaitedMerger(model_, id) != nullptr || (awaited && MayStillAwaitMerger(model_, id));
   for (const Process& backup : entry.active->backups) {
     if (Contains(shard.readers, backup) && model_.Runs(backup)) entry.readers.push_back(backup.node);
   }

@@ -50,7 +50,7 @@ struct NodeRecord {
   std::vector<Address> lease_granters;  // The --control of the latest process, once a lease binds that.
   std::optional<Site> site;             // As in CheckIn.
   std::vector<Process> ended;           // The last few that are known to have ended, since another took their address.
-  uint64_t absent_seconds = 0;          // For how long a backup has been down since it last had all its files.
+  uint64_t absent_seconds = 0;          // For how long a holder has been down since it last had all its files.
   bool emptied = false;                 // Before it was removed, it erased all files that had held data.
   Ration ration;                        // Of the latest process.
 };

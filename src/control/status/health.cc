@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "control/health/assessor.h"
+#include "control/placement/absence.h"
 #include "control/status/troubles.h"
 
 namespace tercet::control {
@@ -48,7 +49,9 @@ std::vector<std::string> WhyNotHealthy(const StatusInput& status_input, const Sh
   nodes(
       [&](const NodeRow&, const Node& node) {
         const Worker& worker = status_input.model.Of(node.id());
-        return tally.fully_copied < tally.serving && worker.awaited() && !worker.shards(Duty::kBackup).empty();
+        if (tally.fully_copied == tally.serving || worker.alive()) return false;
+        if (worker.role == Role::kMerge) return IsAwaitedMerger(status_input.model, node.id());
+        return worker.awaited() && !worker.shards(Duty::kBackup).empty();
       },
       fmt::format("is down. Its shards that have two other copies wait until it has been away for {} minutes: if it "
                   "will not return, `tercet remove` has them copied now",

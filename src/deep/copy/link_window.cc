@@ -25,11 +25,20 @@ constexpr uint64_t kLatePingsOfALongerPath = 1000;
 
 bool LinkWindow::learning() const { return rounds_ % kRoundsPerCycle < kLearningRounds; }
 
+bool LinkWindow::FullFor(NodeId source) const {
+  const auto found = sources_.find(source);
+  return in_flight_ >= bytes() || (found != sources_.end() && found->second.in_flight * source_count_ >= bytes());
+}
+
+bool LinkWindow::AnyFull() const {
+  return std::ranges::any_of(sources_, [this](const auto& each) { return FullFor(each.first); });
+}
+
 void LinkWindow::Take(NodeId source, uint64_t size) {
   in_flight_ += size;
-  filled_ |= full();
   if (!sources_.contains(source)) LearnDistance(source);
   sources_[source].in_flight += size;
+  filled_ |= FullFor(source);
   if (!pinging_) Ping();
 }
 
@@ -72,7 +81,7 @@ void LinkWindow::OnPong(NodeId from, Duration round_trip) {
   Adjust(waits_[kPingsPerRound / 2], source);
   waits_.clear();
   ++rounds_;
-  filled_ = full();
+  filled_ = AnyFull();
   on_room_();
 }
 

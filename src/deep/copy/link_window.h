@@ -17,12 +17,14 @@ class LinkWindow {
   static constexpr uint64_t kSmallBytes = 64 * kKiB;
   static constexpr uint64_t kMostBytes = 16 * kMiB;
 
-  // `on_room` runs whenever full() may have become false, even inside Release.
+  // `on_room` runs whenever FullFor may have become false, even inside Release.
   LinkWindow(Runtime& runtime, Peers& peers, Task on_room)
       : runtime_(runtime), peers_(peers), on_room_(std::move(on_room)) {}
 
   uint64_t bytes() const { return learning() ? std::min(bytes_, kSmallBytes) : bytes_; }
-  bool full() const { return in_flight_ >= bytes(); }
+  // Each of the sources in use gets an even share, or else a slow one would gather it all.
+  void SetSourceCount(size_t count) { source_count_ = std::max<size_t>(count, 1); }
+  bool FullFor(NodeId source) const;
   void Take(NodeId source, uint64_t size);
   void Release(NodeId source, uint64_t size);
 
@@ -36,6 +38,7 @@ class LinkWindow {
   // Busy nodes answer late for reasons of their own. So the window is often made small for a moment, and what
   // the pings then meet counts as calm.
   bool learning() const;
+  bool AnyFull() const;
   void LearnDistance(NodeId source);
   void Ping();
   void OnPong(NodeId from, Duration round_trip);
@@ -46,6 +49,7 @@ class LinkWindow {
   Task on_room_;
   uint64_t bytes_ = kSmallBytes;
   uint64_t in_flight_ = 0;
+  size_t source_count_ = 1;
   bool filled_ = false;  // In this round of pings.
   bool pinging_ = false;
   uint64_t rounds_ = 0;

@@ -12,6 +12,8 @@ namespace {
 constexpr size_t kLiveSlots = 24;
 constexpr ptrdiff_t kLiveSlotsPerSource = 8;  // So that a frozen source can't take them all.
 constexpr size_t kHistorySlots = 32;          // Fewer, if their files are large enough to fill the window.
+constexpr uint64_t kLeastLoad = LinkWindow::kMostBytes / kHistorySlots;
+constexpr size_t kShardsSearchedForASource = 256;
 // Thousands of shards can wait for a few sources, so only a tick looks at them all.
 constexpr size_t kWaitersTriedAtOnce = 16;
 constexpr Duration kRetryPause = 50ms;
@@ -90,10 +92,29 @@ void Puller::Enqueue(ShardId shard) {
   if (in_line_.insert(shard).second) line_.push_back(shard);
 }
 
-void Puller::Pump() {
-  for (auto next = histories_.begin(); next != histories_.end() && HasSlot(false); ++next) {
-    StartSome(next->second, queues_.at(next->second), false);
+// A shard's old files all come from one source, so only several shards at once keep several sources busy. A free slot
+// goes to the source that has the fewest, but never at the cost of a shard with fewer copies.
+void Puller::StartHistory() {
+  for (auto first = histories_.begin(); first != histories_.end() && HasSlot(false);) {
+    const auto end = histories_.lower_bound({first->first + 1, 0});
+    for (uint64_t most_load = kLeastLoad; most_load <= LinkWindow::kMostBytes; most_load *= 2) {
+      size_t left = most_load == LinkWindow::kMostBytes ? SIZE_MAX : kShardsSearchedForASource;
+      for (auto next = first; next != end && left-- > 0 && HasSlot(false); ++next)
+        StartSome(next->second, queues_.at(next->second), false, most_load);
+    }
+    first = end;
   }
+}
+
+void Puller::NoteLoads() {
+  loads_.clear();
+  for (const Transfer* transfer : history_transfers_)
+    loads_[transfer->source()] += std::max(kLeastLoad, transfer->most_unwritten_bytes());
+  parts_.window.SetSourceCount(loads_.size());
+}
+
+void Puller::Pump() {
+  StartHistory();
   size_t patience = std::exchange(ticked_, false) ? line_.size() : kWaitersTriedAtOnce;
   for (size_t left = line_.size(); left > 0 && patience > 0 && HasSlot(true); --left) {
     const ShardId shard = line_.front();
@@ -113,7 +134,7 @@ void Puller::Refill() {
   for (Transfer* transfer : history_transfers_) transfer->RequestChunks();
 }
 
-bool Puller::StartSome(ShardId shard, Queue& queue, bool live) {
+bool Puller::StartSome(ShardId shard, Queue& queue, bool live, uint64_t most_load) {
   const Instant now = parts_.runtime.Now();
   bool waits = false;
   for (auto& [id, entry] : queue.entries) {
@@ -125,12 +146,15 @@ bool Puller::StartSome(ShardId shard, Queue& queue, bool live) {
     const std::optional<NodeId> source = due ? ChooseSource(entry) : std::nullopt;
     waits |= !source;
     if (!source) continue;
+    if (const auto load = loads_.find(*source); load != loads_.end() && load->second >= most_load) return true;
     const bool repair = parts_.store->Find(shard, id) != nullptr;
     transfers_[key] =
         std::make_unique<Transfer>(parts_, shard, entry.want.file, entry.want.claimant, *source, live,
                                    repair || entry.failures > 0 ? std::nullopt : guide,
                                    [this, key, repair](Transfer::Outcome outcome) { OnEnd(key, repair, outcome); });
-    if (!live) history_transfers_.push_back(transfers_[key].get());
+    if (live) continue;
+    history_transfers_.push_back(transfers_[key].get());
+    NoteLoads();
   }
   return waits;
 }
@@ -148,14 +172,15 @@ std::optional<NodeId> Puller::ChooseSource(Entry& entry) const {
     if (!parts_.peers.Suspected(sources[entry.turn % sources.size()])) break;
   }
   const NodeId source = sources[entry.turn % sources.size()];
+  if (!entry.want.live) return source;
   const auto in_use = std::ranges::count_if(
       transfers_, [source](const auto& item) { return item.second->live() && item.second->source() == source; });
-  if (entry.want.live && in_use >= kLiveSlotsPerSource) return std::nullopt;
+  if (in_use >= kLiveSlotsPerSource) return std::nullopt;
   return source;
 }
 
 void Puller::OnEnd(Key key, bool repair, Transfer::Outcome outcome) {
-  std::erase(history_transfers_, transfers_.at(key).get());
+  if (std::erase(history_transfers_, transfers_.at(key).get()) > 0) NoteLoads();
   const bool live = transfers_.extract(key).mapped()->live();
   bool more_to_come = false;
   const bool done = outcome == Transfer::Outcome::kDone;

@@ -13,7 +13,7 @@
 namespace tercet::deep {
 
 // Pulls the files that a holder lacks, for all its shards: live files at once, and history at a bounded rate, shard by
-// shard. It keeps trying each source in turn until a file arrives or is no longer wanted.
+// shard from each of its sources. It keeps trying each source in turn until a file arrives or is no longer wanted.
 class Puller {
  public:
   struct Want {
@@ -57,7 +57,10 @@ class Puller {
   void Refill();
   void Enqueue(ShardId shard);
   // Returns whether some file of that kind has yet to start.
-  bool StartSome(ShardId shard, Queue& queue, bool live);
+  // It stops at an old file whose source has `most_load` or more.
+  bool StartSome(ShardId shard, Queue& queue, bool live, uint64_t most_load = UINT64_MAX);
+  void StartHistory();
+  void NoteLoads();
   static bool AwaitsTable(const Queue& queue, const ValueGuide& guide);
   std::optional<NodeId> ChooseSource(Entry& entry) const;
   void OnEnd(Key key, bool repair, Transfer::Outcome outcome);
@@ -74,6 +77,7 @@ class Puller {
   bool ticked_ = false;                       // Since the last Pump.
   std::set<ShardId> untold_;                  // Of a change, until the next Tick.
   std::vector<Transfer*> history_transfers_;  // Oldest first.
+  std::map<NodeId, uint64_t> loads_;          // Their share of the slots, by source, in bytes.
   uint64_t files_repaired_ = 0;
   Deferred pump_;
   Deferred refill_;

@@ -127,7 +127,7 @@ void Transfer::OnRebuilt(uint64_t gap_end) {
 
 void Transfer::RequestChunks() {
   if (outcome_ || !incoming_) return;
-  while (requested_ < pull_until_ && (live_ || !parts_.window.full())) {
+  while (requested_ < pull_until_ && (live_ || !parts_.window.FullFor(source_))) {
     const uint64_t rate = parts_.rate.bytes_per_second();
     uint64_t size = FetchChunk::kMaxBytes;
     if (!live_) size = std::clamp(rate / kHistoryChunksPerSecond, kLeastChunkBytes, size);

@@ -30,7 +30,7 @@ class Holder::Impl {
       : settings_(settings),
         copy_rate_(settings.copy_bytes_per_second),
         scrubber_(runtime, store, Refresher()),
-        auditor_(runtime, store, Refresher(),
+        auditor_(runtime, peers, store, Refresher(),
                  [this] {
                    copy_rate_.NoteCopying();
                    return copy_rate_.bytes_per_second();
@@ -116,7 +116,8 @@ class Holder::Impl {
   }
 
   void Verify() {
-    mirrors_.ForEach([](ShardId, deep::Mirror& mirror) { mirror.Verify(); });
+    mirrors_.ForEach([](ShardId, deep::Mirror& mirror) { mirror.DemandAudit(); });
+    BeginAudits(mirrors_.ids());
   }
 
   VerifyProgress Verification() const {
@@ -138,6 +139,15 @@ class Holder::Impl {
   }
 
  private:
+  // A few shards in each turn of the loop, since each costs time for all of its files.
+  void BeginAudits(std::vector<ShardId> shards) {
+    for (size_t left = kAuditsBegunInATurn; left > 0 && !shards.empty(); --left, shards.pop_back())
+      MirrorOf(shards.back()).BeginAudit();
+    if (shards.empty()) return;
+    parts_.runtime.After(1ms,
+                         life_.Bind([this, shards = std::move(shards)]() mutable { BeginAudits(std::move(shards)); }));
+  }
+
   void Listen(Peers& peers) {
     peers.On<deep::Publish>(life_.Bind([this](const Process&, deep::Publish publish) {
       if (const ShardId shard = publish.shard; shard < kSlotCount) MirrorOf(shard).OnPublish(std::move(publish));
@@ -215,12 +225,13 @@ class Holder::Impl {
   static constexpr uint64_t kMemoryPerRun = 2 * kKiB;
   static constexpr uint64_t kMemoryPerValueFile = 768;
   static constexpr uint64_t kCopiesOfRunInfo = 3;
+  static constexpr size_t kAuditsBegunInATurn = 8;
 
   Settings settings_;
   TopSource tops_;
   deep::CopyRate copy_rate_;
   deep::Scrubber scrubber_;  // For files in doubt.
-  deep::Scrubber auditor_;
+  deep::Auditor auditor_;
   deep::FileServer file_server_;
   deep::DiskRoom room_;
   deep::Puller puller_;

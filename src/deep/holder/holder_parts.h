@@ -10,7 +10,7 @@
 #include "deep/merge/hand_off_throttle.h"
 #include "deep/merge/merge_pool.h"
 #include "deep/read/remote_reader.h"
-#include "deep/scrub/scrubber.h"
+#include "deep/scrub/audit.h"
 
 namespace tercet::deep {
 
@@ -27,7 +27,7 @@ struct HolderParts {
   HandOffThrottle& intake;
   RemoteReader& remote;
   SavedManifests& saved;
-  Scrubber& auditor;
+  Auditor& auditor;
   Callback<ShardId> on_tree;
   DeepLoad totals;             // Only the counts of installs.
   std::set<ShardId> restless;  // Those that need the next tick. The others may wait for their turn.

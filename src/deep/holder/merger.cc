@@ -152,6 +152,10 @@ bool Merger::AnyHolderFull() const {
   });
 }
 
+bool Merger::Cramped() const {
+  return AnyHolderFull() || parts_.merges.bulk().garbage_bytes > proposer_.least_spare_bytes();
+}
+
 // It spares the room that writes need. A disk that is full takes none anyway.
 uint64_t Merger::PurgeBytes() const {
   const uint64_t free = std::min(parts_.room.free_bytes(), proposer_.second_room_bytes());
@@ -204,8 +208,7 @@ void Merger::Replan() {
   ShardShape shape{.runs = committed_.runs, .idle = now - admitted_at_, .time = committed_.logged()};
   shape.room_bytes = std::min(parts_.room.free_bytes(), proposer_.second_room_bytes());
   if (parts_.runtime.Chaos("deep.no_room_to_merge")) shape.room_bytes = 0;
-  // Garbage must go before it makes a disk full.
-  shape.cramped = AnyHolderFull() || parts_.merges.bulk().garbage_bytes > proposer_.least_spare_bytes();
+  shape.cramped = Cramped();
   shape.erasure = committed_.erasure;
   shape.purge_bytes = PurgeBytes();
   shape.purge_rested = PurgeRested();
@@ -294,6 +297,7 @@ void Merger::Start(MergePlan plan) {
   const auto job = std::make_shared<MergePool::Job>();
   job->shard = shard_;
   job->includes_oldest = plan.includes_oldest;
+  job->purges = plan.purges;
   job->bytes_left = plan.work_bytes;
   job->merge = RunMerge::Start(parts_.store, std::move(inputs), std::move(options));
   running.job = job;

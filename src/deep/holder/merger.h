@@ -34,6 +34,8 @@ class Merger final : private MergePool::Client {
   uint64_t debt_bytes() const;
   uint64_t sample_bytes() const { return garbage_estimator_.memory_bytes(); }
   bool holding_back() const;
+  // Whether garbage must go now, before it makes a disk full.
+  bool Cramped() const;
   bool lacks_room() const { return offer_ && lacks_room_; }  // For the offer.
   // Whether it may have a message to repeat.
   bool restless() const { return offer_ || !proposer_.idle(); }

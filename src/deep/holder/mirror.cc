@@ -14,6 +14,7 @@ namespace tercet::deep {
 namespace {
 
 constexpr Duration kLingerFor = 2s;
+constexpr Duration kMapLagsBy = 2s;
 constexpr Duration kReleaseTimeout = 1s;
 // A holder that has missed more manifests than this was cut off, and what it lacks is history.
 constexpr uint64_t kMostLiveVersions = 4;
@@ -49,7 +50,7 @@ Mirror::Mirror(HolderParts& parts, ShardId shard)
       shard_(shard),
       trees_(*parts.store, shard),
       missing_files_(*parts.store, shard),
-      audit_(*parts.store, parts.auditor, shard, [this] { Refresh(); }),
+      audit_(parts.auditor, shard, [this] { Refresh(); }),
       orphan_files_(parts, shard, [this] { Save(); }),
       sweeper_(*parts.store, shard,
                [this](FileId id) {
@@ -122,7 +123,7 @@ void Mirror::BeginEpoch(const Placement& placement, const Manifest& manifest) {
   if (manifest.version > manifest_.version + 1) caught_up_ = false;
   lingering_.clear();
   for (const FileInfo& file : UncommittedFiles()) lingering_.insert(file.id);
-  linger_until_ = parts_.runtime.Now() + kLingerFor;
+  epoch_began_at_ = parts_.runtime.Now();
   staging_ = {};
   staged_asked_ = false;
   verify_from_ = 0;
@@ -190,8 +191,7 @@ void Mirror::OnMergeEnded() {
   Refresh();
 }
 
-void Mirror::Verify() {
-  audit_.Demand();
+void Mirror::BeginAudit() {
   if (has_manifest_) Save();
   Refresh();
 }
@@ -200,10 +200,11 @@ void Mirror::Tick() {
   if (!kept()) return;
   const Instant now = parts_.runtime.Now();
   if (trees_.Expire(now, kTimeoutsPerScan * parts_.settings.request_timeout)) Refresh();
-  if (!lingering_.empty() && now >= linger_until_) {
+  if (!lingering_.empty() && now >= epoch_began_at_ + kLingerFor) {
     lingering_.clear();
     Refresh();
   }
+  if (NextDeferral() != deferral_) Refresh();
   if (merger_) merger_->Tick();
   orphan_files_.Advance();
   reporter_.Tick();
@@ -297,9 +298,11 @@ void Mirror::Reconcile() {
   }
   staging_.OnCommitted(manifest_.version);
   if (merger_) merger_->Reconcile();
+  deferral_ = NextDeferral();
   Pull(missing);
   if (duties_) {
-    if (audit_.pending()) audit_.Advance(manifest_, UncommittedFiles(), missing.empty());
+    if (deferral_.audit) audit_.Abandon();
+    if (audit_.pending() && !deferral_.audit) audit_.Advance(manifest_, UncommittedFiles(), missing.empty());
     ReportStaged();
     ReportState(missing);
   }
@@ -312,11 +315,24 @@ std::vector<FileInfo> Mirror::NextMissing() {
   return missing_files_.Next(manifest_, [this](FileId file) { return parts_.puller.Unfindable(shard_, file); });
 }
 
+Deferral Mirror::NextDeferral() const {
+  if (!duties_ || shard_ >= parts_.map.shards.size() || (caught_up_ && !audit_.pending())) return {};
+  DeferralFacts facts{parts_.peers.self(), manifest_epoch_, parts_.map.shards[shard_], audit_.releasing()};
+  facts.epoch_is_young = parts_.runtime.Now() < epoch_began_at_ + kMapLagsBy;
+  const Erasure::Stage purge = manifest_.erasure.stage;
+  facts.is_substitute_at_ease = merger_ && !trees_.whole_version() && !merger_->Cramped() &&
+                                (purge == Erasure::Stage::kNone || purge == Erasure::Stage::kDone);
+  facts.missing_bytes = missing_files_.bytes();
+  if (facts.is_substitute_at_ease) facts.shard_bytes = BytesOf(manifest_);
+  const Deferral wanted = DecideDeferral(facts, deferral_);
+  return {.copies = wanted.copies && !caught_up_, .audit = wanted.audit && !audit_.demanded()};
+}
+
 void Mirror::Pull(const std::vector<FileInfo>& missing) {
   std::map<FileId, Puller::Want> wants;
   if (merger_) merger_->AddWantsTo(wants);
   WantStaged(wants);
-  WantMissing(duties_ ? missing : std::vector<FileInfo>(), wants);
+  WantMissing(duties_ && !deferral_.copies ? missing : std::vector<FileInfo>(), wants);
   parts_.puller.Set(shard_, std::move(wants), whole_holders_);
 }
 

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "deep/common/trees.h"
+#include "deep/holder/deferral.h"
 #include "deep/holder/merger.h"
 #include "deep/holder/missing_files.h"
 #include "deep/holder/orphan_files.h"
@@ -32,8 +33,9 @@ class Mirror {
   void Refresh() { reconcile_.Request(); }
   // A merge may have left files that nothing names.
   void OnMergeEnded();
-  // Reads all the files from the disk again.
-  void Verify();
+  // It is not verified() until all the files have been read from the disk again. BeginAudit must follow.
+  void DemandAudit() { audit_.Demand(); }
+  void BeginAudit();
   // Has the saved manifest written, even if it is unchanged.
   void Save();
   void Tick();
@@ -65,6 +67,7 @@ class Mirror {
 
   void Reconcile();
   std::vector<FileInfo> NextMissing();
+  Deferral NextDeferral() const;
   void Pull(const std::vector<FileInfo>& missing);
   void WantStaged(std::map<FileId, Puller::Want>& wants);
   void WantMissing(std::vector<FileInfo> missing, std::map<FileId, Puller::Want>& wants);
@@ -81,6 +84,7 @@ class Mirror {
   Epoch highest_epoch_;              // In any message.
   Epoch manifest_epoch_;             // That published `manifest_`.
   std::optional<Placement> duties_;  // Of `manifest_epoch_`, if it names this process as a holder.
+  Instant epoch_began_at_;
   bool has_manifest_ = false;
   Manifest manifest_;
   uint32_t whole_holders_ = 0;
@@ -89,6 +93,7 @@ class Mirror {
   // What a start found in place of a tree, as when the saved manifest or one file is lost. It is kept as a tree is.
   std::set<FileId> unlisted_;
   MissingFiles missing_files_;
+  Deferral deferral_;
   bool stuck_ = false;
   Audit audit_;
   uint64_t verify_from_ = 0;  // See Publish.
@@ -100,7 +105,6 @@ class Mirror {
   std::unique_ptr<Merger> merger_;
   // Staged in the last epoch and likely to be staged again. Keeping them a moment only saves a copy.
   std::set<FileId> lingering_;
-  Instant linger_until_;
 
   Sweeper sweeper_;
   bool may_delete_ = false;

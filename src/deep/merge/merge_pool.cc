@@ -70,6 +70,8 @@ void MergePool::Withdraw(ShardId shard) {
 
 uint64_t MergePool::Rate() const {
   const uint64_t cap = settings_.merge_bytes_per_second;
+  // The pace spreads merges out in time. A purge has an operator waiting, and goes by the spare disk.
+  if (std::ranges::any_of(jobs_, [](const auto& job) { return job->purges; })) return cap;
   const uint64_t pace = kExpansion * MergePace(bulk_, hand_off_bytes_per_second_).value_or(0);
   return cap == 0 || pace == 0 ? std::max(cap, pace) : std::min(cap, pace);
 }

@@ -32,6 +32,7 @@ class MergePool {
   struct Job {
     ShardId shard = 0;
     bool includes_oldest = false;
+    bool purges = false;
     bool begun = false;
     uint64_t bytes_left = 0;  // An estimate.
     std::shared_ptr<RunMerge> merge;

@@ -1,71 +1,97 @@
 #pragma once
 
-#include <algorithm>
+#include <deque>
 #include <memory>
+#include <optional>
+#include <set>
 #include <vector>
 
 #include "cluster/placement.h"
-#include "deep/common/files.h"
+#include "deep/common/manifest.h"
 #include "deep/scrub/scrubber.h"
+#include "peer/peers.h"
 
 namespace tercet::deep {
 
-// Makes sure of one holder's copy of one shard, before another copy is given up. It is over once the files that were
-// here have been read from the disk, and none is missing. The others were checked as they arrived.
-class Audit {
+// What one holder's audits share. They take turns, since to list all its files at once would hold up the loop.
+class Auditor {
  public:
-  Audit(const FileStore& store, Scrubber& scrubber, ShardId shard, Task on_read)
-      : store_(store), scrubber_(scrubber), shard_(shard), on_read_(std::move(on_read)) {}
+  // It waits in line, and then lasts, for as long as its caller keeps it.
+  struct Turn {
+    bool begun = false;
+    Task on_begun;
+  };
 
-  bool pending() const { return pending_; }
+  // The last two are as for Scrubber.
+  Auditor(Runtime& runtime, Peers& peers, std::shared_ptr<FileStore> store, Callback<ShardId> on_change,
+          Function<uint64_t()> bytes_per_second);
 
-  // Starts from the beginning.
-  void Demand() {
-    pending_ = true;
-    job_.reset();
-  }
+  [[nodiscard]] std::shared_ptr<const Turn> AwaitTurn(Task on_begun);
+  // To be called when a turn has ended.
+  void Advance();
 
-  // Demands one if a node has become a former holder. One that goes on through the change of epoch is not disturbed.
-  void OnManifest(const Placement& placement, const Manifest& manifest) {
-    std::vector<NodeId> former = manifest.sources;
-    for (const Process& holder : placement.Holders()) std::erase(former, holder.node);
-    if (!std::ranges::all_of(former, [this](NodeId node) { return Contains(former_, node); })) Demand();
-    former_ = std::move(former);
-  }
-
-  // Requires: it is pending. An install may name the `uncommitted` files at any moment, on the word that they are here.
-  // `whole` says that no file of the manifest is missing or marked.
-  void Advance(const Manifest& manifest, const std::vector<FileInfo>& uncommitted, bool whole) {
-    if (!job_) {
-      std::vector<FileInfo> files = FilesOf(manifest);
-      files.insert(files.end(), uncommitted.begin(), uncommitted.end());
-      std::erase_if(files, [this](const FileInfo& file) { return !FindSound(store_, shard_, file); });
-      job_ = scrubber_.Check(shard_, files, [this] { on_read_(); });
-    }
-    const auto marked = [this](const FileInfo& file) {
-      const auto stored = store_.Find(shard_, file.id);
-      return stored && stored->damaged();
-    };
-    if (!whole || !job_->files.empty() || std::ranges::any_of(uncommitted, marked)) return;
-    pending_ = false;
-    job_.reset();
-  }
-
-  // The shard is no longer held here.
-  void Reset() {
-    pending_ = false;
-    job_.reset();
-    former_.clear();
-  }
+  Peers& peers() { return peers_; }
+  const FileStore& store() const { return *store_; }
+  Scrubber& scrubber() { return scrubber_; }
 
  private:
-  const FileStore& store_;
-  Scrubber& scrubber_;
+  void BeginNext();
+
+  Runtime& runtime_;
+  Peers& peers_;
+  const std::shared_ptr<FileStore> store_;
+  Scrubber scrubber_;
+  std::deque<std::weak_ptr<Turn>> line_;
+  std::vector<std::weak_ptr<Turn>> begun_;
+  bool advancing_ = false;
+  Lifetime life_;
+};
+
+// Makes sure of one holder's copy of one shard, before another copy is given up. It is over once the files in question
+// have been read from the disk, and none is missing. Those that arrive meanwhile are checked as they do.
+//
+// A former holder's release can cost only the files that it has, so only those are read. If it does not say which, all
+// are.
+class Audit {
+ public:
+  // `on_change` asks for a call of Advance.
+  Audit(Auditor& auditor, ShardId shard, Task on_change)
+      : auditor_(auditor), shard_(shard), on_change_(std::move(on_change)) {}
+
+  bool pending() const { return demanded_ || !releasing_.empty(); }
+  bool demanded() const { return demanded_; }
+  // The former holders that it has yet to cover.
+  const std::vector<NodeId>& releasing() const { return releasing_; }
+
+  // Of every file, from the beginning.
+  void Demand();
+  // Begins anew if a node has become a former holder. One that goes on through the change of epoch is not disturbed.
+  void OnManifest(const Placement& placement, const Manifest& manifest);
+  // Requires: it is pending. An install may name the `uncommitted` files at any moment, on the word that they are here.
+  // `whole` says that no file of the manifest is missing or marked.
+  void Advance(const Manifest& manifest, const std::vector<FileInfo>& uncommitted, bool whole);
+  // Gives up what it has read so far. It stays pending.
+  void Abandon();
+  // The shard is no longer held here.
+  void Reset();
+
+ private:
+  void AskFormerHolders();
+  void BeginReading(const Manifest& manifest, const std::vector<FileInfo>& uncommitted);
+  void EndTurn();
+
+  Auditor& auditor_;
   ShardId shard_;
-  Task on_read_;
-  bool pending_ = false;
+  Task on_change_;
+  bool demanded_ = false;
   std::vector<NodeId> former_;
+  std::vector<NodeId> releasing_;
+
+  std::shared_ptr<const Auditor::Turn> turn_;
+  size_t answers_due_ = 0;
+  std::optional<std::set<FileId>> at_stake_;  // Nothing stands for all.
   std::shared_ptr<const Scrubber::Job> job_;
+  Lifetime attempt_;
 };
 
 }  // namespace tercet::deep

@@ -23,16 +23,18 @@ struct Scrubber::Reading {
 };
 
 Scrubber::Scrubber(Runtime& runtime, std::shared_ptr<FileStore> store, Callback<ShardId> on_change,
-                   Function<uint64_t()> bytes_per_second)
+                   Function<uint64_t()> bytes_per_second, size_t files_at_once)
     : runtime_(runtime),
       store_(std::move(store)),
       on_change_(std::move(on_change)),
-      bytes_per_second_(std::move(bytes_per_second)) {}
+      bytes_per_second_(std::move(bytes_per_second)),
+      files_at_once_(files_at_once),
+      start_(runtime, [this] { StartNext(); }) {}
 
 std::shared_ptr<const Scrubber::Job> Scrubber::Check(ShardId shard, const std::vector<FileInfo>& files, Task done) {
   auto job = std::make_shared<Job>(Job{shard, {files.begin(), files.end()}, std::move(done)});
   jobs_.push_back(job);
-  if (!std::exchange(busy_, true)) runtime_.Post(life_.Bind([this] { StartNext(); }));
+  start_.Request();
   return job;
 }
 
@@ -48,22 +50,31 @@ void Scrubber::Doubt(const Item& item) {
 }
 
 void Scrubber::StartNext() {
-  while (!jobs_.empty()) {
+  while (under_way_ < files_at_once_ && !jobs_.empty()) {
     const std::shared_ptr<Job> job = jobs_.front().lock();
-    if (!job || job->files.empty()) {
-      jobs_.pop_front();
-      if (job) job->done();
-      continue;
-    }
-    const Item item{job->shard, job->files.front()};
-    const auto stored = store_->Find(item.shard, item.file.id);
-    if (stored && (!stored->damaged() || stored->doubted())) {
-      return Step(
-          std::make_shared<Reading>(Reading{job, item, stored, stored->doubted(), stored->Verifier(item.file)}));
-    }
-    job->files.pop_front();
+    const bool empty = job && job->files.empty();
+    if (!job || job->begun + 1 >= job->files.size()) jobs_.pop_front();
+    if (empty) job->done();
+    if (!job || empty) continue;
+    ++under_way_;
+    Begin(job, FileInfo(job->files[job->begun++]));
   }
-  busy_ = false;
+}
+
+void Scrubber::Begin(const std::shared_ptr<Job>& job, const FileInfo& file) {
+  const auto stored = job ? store_->Find(job->shard, file.id) : nullptr;
+  if (!stored || (stored->damaged() && !stored->doubted())) return End(job, file);
+  Step(std::make_shared<Reading>(Reading{job, {job->shard, file}, stored, stored->doubted(), stored->Verifier(file)}));
+}
+
+void Scrubber::End(const std::weak_ptr<Job>& of, const FileInfo& file) {
+  --under_way_;
+  start_.Request();
+  const std::shared_ptr<Job> job = of.lock();
+  if (!job) return;
+  job->files.erase(std::ranges::find(job->files, file));
+  --job->begun;
+  if (job->files.empty()) job->done();
 }
 
 void Scrubber::Step(const std::shared_ptr<Reading>& reading) {
@@ -77,7 +88,7 @@ void Scrubber::Step(const std::shared_ptr<Reading>& reading) {
         Pool::kCopy, [reading] { return reading->verify(kStepBytes); },
         life_.Bind([this, reading](const Result<bool>& outcome) {
           if (outcome != false) return OnRead(*reading, outcome);
-          reading->job.expired() ? StartNext() : Step(reading);
+          reading->job.expired() ? End(reading->job, reading->item.file) : Step(reading);
         }));
   }));
 }
@@ -85,9 +96,13 @@ void Scrubber::Step(const std::shared_ptr<Reading>& reading) {
 void Scrubber::OnRead(const Reading& reading, const Result<bool>& outcome) {
   const auto& [shard, file] = reading.item;
   // A lack of descriptors has shown nothing either way.
-  if (!outcome && !reading.stored->damaged()) return runtime_.After(kRetryPause, life_.Bind([this] { StartNext(); }));
+  if (!outcome && !reading.stored->damaged()) {
+    return runtime_.After(kRetryPause,
+                          life_.Bind([this, job = reading.job, item = reading.item] { Begin(job.lock(), item.file); }));
+  }
   if (outcome) {
     runtime_.Count("deep.files_scrubbed");
+    runtime_.Count("deep.scrubbed_bytes", file.bytes);
     if (reading.was_doubted && !reading.stored->damaged()) {
       runtime_.Count("deep.doubts_ended");
       store_->StopReceiving(shard, file.id);
@@ -98,8 +113,7 @@ void Scrubber::OnRead(const Reading& reading, const Result<bool>& outcome) {
     runtime_.Log(Severity::kWarning, fmt::format("shard {}: {}", shard, outcome.error().message));
     on_change_(shard);
   }
-  if (const std::shared_ptr<Job> job = reading.job.lock()) job->files.pop_front();
-  StartNext();
+  End(reading.job, file);
 }
 
 }  // namespace tercet::deep
