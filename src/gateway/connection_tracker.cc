@@ -118,7 +118,7 @@ void ConnectionTracker::AgeKeys(Duration rest) {
   requests_.written().Age();
 }
 
-void ConnectionTracker::OnInput(uint64_t received, bool at_rest) {
+void ConnectionTracker::OnInput(uint64_t received, bool at_rest, Duration waited) {
   const uint64_t bytes = received - std::exchange(received_, received);
   const Instant now = context_.now;
   input_at_ = now;
@@ -139,7 +139,7 @@ void ConnectionTracker::OnInput(uint64_t received, bool at_rest) {
   piece_bytes_ = bytes;
   if (seam == Seam::kSameCall) return;
   call_began_at_ = now;
-  cancels_until_ = now < old_input_until_ ? Instant() : now + kCancelsWithin - context_.Lag(kLinkTick);
+  cancels_until_ = now < old_input_until_ ? Instant() : now + kCancelsWithin - waited - context_.Lag(kLinkTick);
   if (refusal_) Learn(std::exchange(refusal_, std::nullopt)->in_all);
   seam == Seam::kNewCall ? requests_.written().Forget() : AgeKeys(rest);
   many_users_ &= wrote();

@@ -74,8 +74,9 @@ class ConnectionTracker {
 
   // Returns whether that changes the sender.
   bool SetUser(std::string_view user);
-  // The connection has had `received` bytes, and was `at_rest` before the latest of those.
-  void OnInput(uint64_t received, bool at_rest);
+  // The connection has had `received` bytes, and was `at_rest` before the latest of those, which may have
+  // `waited` so long for a round.
+  void OnInput(uint64_t received, bool at_rest, Duration waited);
   void OnQuit() { stake_ = Stake::kNothing; }
   void OnHangUp(const Flow& flow);
   // Call the first after each step, and the second ten times a second.

@@ -6,6 +6,7 @@
 
 #include "base/buffer.h"
 #include "gateway/options.h"
+#include "gateway/pacing.h"
 #include "gateway/routing_table.h"
 #include "gateway/shared.h"
 #include "resp/link/messages.h"
@@ -22,13 +23,6 @@ class Link;
 
 // A session's place in its thread, and its name on links. It is not reused while a request of it is under way.
 using SessionId = uint32_t;
-
-// A packet costs as much as dozens of writes. So while a thread has this many requests under way, the writes of clients
-// that don't wait for each reply, and those replies, share one packet in each gap. Nothing else waits for that.
-inline constexpr size_t kRequestsOfAStream = 256;
-inline constexpr Duration kStreamGap = 2ms;
-// Every second gap ends a millisecond before the nodes' beat, for which the writes would wait in any case.
-inline void AfterStreamGap(Runtime& runtime, Task task) { AtNextBeat(runtime, kStreamGap, std::move(task), 1ms); }
 
 // About what a busy client costs beside its requests and replies.
 inline constexpr size_t kConnectionBytes = 8 * kKiB;
@@ -47,7 +41,7 @@ class Switchboard {
 
   // Has the session's Step called later in this turn of the loop.
   virtual void Wake(SessionId session) = 0;
-  // The same within a kStreamGap.
+  // The same in the next round.
   virtual void WakeSoon(SessionId session) = 0;
   // The same in a few milliseconds, or after the next news.
   virtual void LookAgain(SessionId session) = 0;
@@ -78,13 +72,15 @@ struct Context {
   Bytes settled;             // An encoded Settled, for all the thread's senders.
   uint64_t settled_version = 0;
   uint64_t news = 0;  // How often a link or the slot table has changed.
-  size_t under_way = 0;
+  size_t writes_under_way = 0;
+  size_t lone_requests = 0;  // Those under way that were their clients' only ones when they left.
+  Instant streams_until;
   struct Dials {
     size_t under_way = 0;
     Instant opened_at;  // The last direct link was.
   };
-  std::map<NodeId, Dials> dials;  // An entry is never removed.
-  bool streaming = false;
+  std::map<NodeId, Dials> dials;     // An entry is never removed.
+  bool streaming = false;            // As of the latest input.
   std::vector<Buffer> spare_chunks;  // For RequestTexts.
   resp::Words words;                 // Reused by every command.
   resp::Recorder recorder{shared.activity};

@@ -132,7 +132,7 @@ class Gateway::Impl final : Switchboard {
 
   void WakeSoon(SessionId id) override {
     if (std::exchange(seats_[id].due, true)) return;
-    if (due_.empty()) AfterStreamGap(context_.runtime, life_.Bind([this] { WakeDue(); }));
+    if (due_.empty()) AtNextRound(context_.runtime, life_.Bind([this] { WakeDue(); }));
     due_.push_back(id);
   }
 

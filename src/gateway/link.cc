@@ -13,6 +13,8 @@ constexpr Duration kPatience = 1s;
 constexpr Duration kPatienceWhenCrowded = 3s;
 constexpr Duration kPatienceWhenDormant = 10s;
 constexpr size_t kLongestErrorLine = 512;
+// With more in one round, the socket might hold the node up.
+constexpr size_t kAmpleReplyBytes = 64 * kKiB;
 
 }  // namespace
 
@@ -37,6 +39,7 @@ size_t Link::OnInput(const Bytes& input) {
     return input.size();
   }
   if (std::exchange(silent_ticks_, 0) >= kSuspectTicks) context_.switchboard.OnNews();
+  if (input.size() >= kAmpleReplyBytes) ReadPromptly();
   size_t consumed = 0;
   while (const std::optional<link::Frame> frame = link::PeekFrame(input.view().substr(consumed))) {
     if (frame->header.size > link::kMaxBodyBytes || (frame->whole() && !OnFrame(*frame, input))) {
@@ -152,7 +155,7 @@ void Link::TellSettled() {
 void Link::TellClientLeft(uint32_t client) {
   if (state_ != State::kOpen) return;
   output_->Add({.kind = link::Kind::kSettled, .flags = link::kClientLeft, .client = client}, context_.settled);
-  output_->Send();
+  output_->Send(Urgency::kNow);
 }
 
 void Link::Hail(bool wants_slot_table) {
@@ -164,7 +167,7 @@ void Link::Hail(bool wants_slot_table) {
   if (hail.presence) hail.presence->stopped = context_.shared.stopped_cleanly;
   if (wants_slot_table) hail.slot_table_known = context_.routing_table.digest();
   output_->Add({.kind = link::Kind::kHail}, Bytes(Encode(hail)));
-  output_->Send();
+  output_->Send(Urgency::kNow);
   hailing_ = true;
 }
 
@@ -189,6 +192,7 @@ void Link::Tick() {
   if (state_ == State::kGreeting && ++silent_ticks_ * kLinkTick >= plan_.patience) Close("it does not answer");
   if (state_ != State::kOpen) return;
   if (retiring_ && requests_ == replies_) return Close("a better way to it is open");
+  if (std::exchange(requests_at_tick_, requests_) == requests_) output_->Shrink();
   if (requests_ != replies_ || hailing_) ++silent_ticks_;
   if (SilentTooLong()) {
     context_.runtime.Count("gateway.link_given_up");

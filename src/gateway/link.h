@@ -47,18 +47,26 @@ class Link final : StreamHandler {
   uint32_t node_time() const { return node_time_; }
   // How long requests now wait for the node's loop, as far as that can be told from a wait for one shard.
   Duration WaitInQueue() const;
-  void OnAnswered(Instant sent) {
+  void OnAnswered(Instant sent, bool awaited) {
+    awaited_ -= awaited ? 1 : 0;
     answered_sent_ = sent;
     last_wait_ = context_.now - sent;
   }
 
-  // Requires: it is ready.
-  void Send(const link::Header& header, const Bytes& body, std::string_view tail, bool in_stream) {
+  // The reply to one that is `awaited` is read as soon as it comes. Requires: it is ready.
+  void Send(const link::Header& header, const Bytes& body, std::string_view tail, Urgency urgency, bool awaited) {
     ++requests_;
     if (settled_told_ != context_.settled_version) TellSettled();
     output_->Add(header, body, tail);
-    in_stream ? output_->SendSoon() : output_->Send();
+    output_->Send(urgency);
+    if (awaited) {
+      ++awaited_;
+      ReadPromptly();
+    } else if (context_.streaming && awaited_ == 0 && context_.now >= prompt_until_) {
+      rounds_.Join(*stream_, context_.now);
+    }
   }
+  bool read_in_rounds() const { return rounds_.holds(context_.now); }
   // The node then need not run that client's scans that wait for its user's rate. It still answers each.
   void TellClientLeft(uint32_t client);
   // Does nothing if it has asked, and has no answer yet.
@@ -76,6 +84,8 @@ class Link final : StreamHandler {
  private:
   static constexpr uint32_t kSuspectTicks = 300ms / kLinkTick;
   static constexpr uint64_t kCrowd = 1024;
+  // A client that waits for each reply will soon be back.
+  static constexpr Duration kPromptFor = 2 * kFlushBeat;
 
   size_t OnInput(const Bytes& input) override;
   void OnClosed(const Error& why) override { Close(why.message); }
@@ -87,6 +97,10 @@ class Link final : StreamHandler {
   void End(Ending ending, std::string error);
   void Hail(bool wants_slot_table);
   void TellSettled();
+  void ReadPromptly() {
+    prompt_until_ = context_.now + kPromptFor;
+    rounds_.Leave(*stream_);
+  }
   bool crowded() const { return requests_ - replies_ >= kCrowd; }
   bool SilentAndDown() const;
   bool SilentTooLong() const;
@@ -105,6 +119,10 @@ class Link final : StreamHandler {
 
   uint64_t requests_ = 0;
   uint64_t replies_ = 0;
+  uint64_t requests_at_tick_ = 0;
+  uint64_t awaited_ = 0;  // Such requests that are under way.
+  RoundMembership rounds_;
+  Instant prompt_until_;
   Instant answered_sent_;  // These two are of the request that it answered last.
   Duration last_wait_{};
   uint64_t settled_told_ = 0;  // Its version.

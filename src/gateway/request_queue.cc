@@ -189,7 +189,8 @@ void RequestQueue::Land(Lane& lane, PendingRequest& pending) {
 }
 
 void RequestQueue::Land(PendingRequest& pending) {
-  --context_.under_way;
+  context_.writes_under_way -= pending.writes() ? 1 : 0;
+  context_.lone_requests -= pending.lone ? 1 : 0;
   if (pending.sort == PendingRequest::Sort::kScan) {
     --scans_under_way_;
     scan_landed_at_ = context_.now;
@@ -198,12 +199,12 @@ void RequestQueue::Land(PendingRequest& pending) {
   pending.state = State::kHeld;
 }
 
-void RequestQueue::Wake(bool in_stream) {
-  in_stream ? context_.switchboard.WakeSoon(session_) : context_.switchboard.Wake(session_);
+void RequestQueue::Wake(bool can_wait) {
+  can_wait ? context_.switchboard.WakeSoon(session_) : context_.switchboard.Wake(session_);
 }
 
-void RequestQueue::Settle(Slot slot, Lane& lane, bool in_stream) {
-  Wake(in_stream);
+void RequestQueue::Settle(Slot slot, Lane& lane, bool can_wait) {
+  Wake(can_wait);
   lane.first = Unfinished(lane.first);
   if (lane.first == kNone) {
     if (lane.troubled) troubles_.erase(slot);
@@ -260,7 +261,8 @@ bool RequestQueue::AdvanceLane(Slot slot, Lane& lane) {
 
 void RequestQueue::Send(uint64_t sequence, const Router::Route& route, bool leads) {
   PendingRequest& pending = At(sequence);
-  const bool in_stream = InStream(pending);
+  pending.awaited = !CanWait(pending);
+  pending.lone = !room_.awaits_any();
   pending.state = State::kSent;
   pending.link = route.link;
   pending.sent = context_.now;
@@ -272,7 +274,8 @@ void RequestQueue::Send(uint64_t sequence, const Router::Route& route, bool lead
   if (!pending.in_doubt) pending.first_sent = {route.mark, route.link->node_time()};
   const link::FirstSent first_sent{pending.first_sent.epoch, pending.first_sent.time};
   room_.Reserve(pending.room);
-  ++context_.under_way;
+  context_.writes_under_way += pending.writes() ? 1 : 0;
+  context_.lone_requests += pending.lone ? 1 : 0;
   if (pending.sort == PendingRequest::Sort::kScan) ++scans_under_way_;
   // A read's reply can still be dropped when it comes, so a lone one need not guess its size.
   route.link->Send({.kind = link::Kind::kRequest,
@@ -283,7 +286,8 @@ void RequestQueue::Send(uint64_t sequence, const Router::Route& route, bool lead
                     .slot = pending.slot,
                     .mark = route.mark,
                     .number = pending.number},
-                   pending.withheld ? kNoText : pending.text, pending.in_doubt ? RawBytes(first_sent) : "", in_stream);
+                   pending.withheld ? kNoText : pending.text, pending.in_doubt ? RawBytes(first_sent) : "",
+                   UrgencyOf(pending), pending.awaited);
 }
 
 // A link's replies come in the order of the commands, and what they need has left the cache meanwhile.
@@ -311,14 +315,14 @@ bool RequestQueue::OnReply(Link& link, const link::Header& header, std::string_v
   PendingRequest& pending = At(sequence);
   PrefetchAfter(sequence);
   if (pending.link != &link) return false;
-  link.OnAnswered(pending.sent);
+  link.OnAnswered(pending.sent, pending.awaited);
   const bool refused = header.kind == link::Kind::kRefusal || (pending.writes() && TakesNoWrites(header.code));
   if (sequence >= laned_) {
     if (header.kind == link::Kind::kReply && !refused && context_.ReplyFits(body.size()) &&
         router_.Accepts(pending, header)) {
       Land(pending);
       TakeReply(pending, body, input);
-      Wake(InStream(pending));
+      Wake(CanWait(pending) && !link.read_in_rounds());
       return true;
     }
     PutInLanes(tail_);
@@ -350,7 +354,7 @@ bool RequestQueue::OnReply(Link& link, const link::Header& header, std::string_v
     }
     TakeReply(pending, body, input);
   }
-  Settle(pending.slot, lane, InStream(pending));
+  Settle(pending.slot, lane, CanWait(pending) && !link.read_in_rounds());
   return true;
 }
 

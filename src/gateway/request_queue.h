@@ -85,6 +85,11 @@ class RequestQueue {
   void BeginPipeline(bool whole) { whole_from_ = whole ? tail_ : kNone; }
   // The client streams, so no nil is kept that EarlierNils finds harmless.
   void NoteStream() { streams_ = true; }
+  // Whether the client can wait for rounds, and whether its present input was read in one.
+  void SetPace(bool patient, bool in_round) {
+    patient_ = patient;
+    in_round_ = in_round;
+  }
   // For the order that has just been added.
   void ExpectNil(PendingRequest::Nil kind) {
     nils_.OnTaken(tail_ - 1, head_);
@@ -165,10 +170,15 @@ class RequestQueue {
   void Land(Lane& lane, PendingRequest& pending);
   void TakeReply(PendingRequest& pending, std::string_view body, const Bytes& input);
   // Call it after orders of the lane have landed or finished. It may erase the lane.
-  void Settle(Slot slot, Lane& lane, bool in_stream = false);
-  void Wake(bool in_stream);
-  bool InStream(const PendingRequest& pending) const {
-    return context_.streaming && pending.writes() && room_.awaits_any();
+  void Settle(Slot slot, Lane& lane, bool can_wait = false);
+  void Wake(bool can_wait);
+  // Whether the order, or its reply, can wait for the next round.
+  bool CanWait(const PendingRequest& pending) const {
+    return context_.streaming && (patient_ || (pending.writes() && room_.awaits_any()));
+  }
+  Urgency UrgencyOf(const PendingRequest& pending) const {
+    if (in_round_) return pending.writes() ? Urgency::kByBeat : Urgency::kNow;
+    return pending.awaited ? Urgency::kNow : Urgency::kNextRound;
   }
 
   // Returns false if it stopped for want of room. It may erase the lane.
@@ -245,6 +255,8 @@ class RequestQueue {
   OutageClock outage_clock_;
   WrittenKeys written_;
   bool streams_ = false;
+  bool patient_ = false;
+  bool in_round_ = false;
   bool hurried_ = false;
   bool spared_ = false;
   bool abandoned_ = false;

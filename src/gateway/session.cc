@@ -7,8 +7,9 @@ using resp::kSmallBytes;
 
 constexpr size_t kErrorBytesAtOnce = 256 * kKiB;
 constexpr uint64_t kWritesOfAWriter = 64;
-// Far shorter than a client waits before it gives up, so that the end of such a connection is seen at once.
-constexpr Duration kOnBeatFor = 32ms;
+// A Unix socket holds only a few hundred writes of its client, however small they are.
+constexpr size_t kAmpleUnixInput = 16 * kKiB;
+constexpr size_t kAmpleTcpInput = 64 * kKiB;
 // Nothing tells that a client has read its refusal, so it is looked at, ever more seldom.
 constexpr Duration kFirstLook = 250us;
 constexpr Duration kLastLook = 50ms;
@@ -22,6 +23,7 @@ Session::Session(Context& context, SessionId id, LinkPools& link_pools, LocalCom
       id_(id),
       stream_(std::move(stream)),
       dispatcher_(context, id, link_pools, local, state, *stream_),
+      ample_input_(stream_->remote().port == 0 ? kAmpleUnixInput : kAmpleTcpInput),
       trusted_at_(context.now),
       progress_at_(context.now) {
   ++context_.shared.connections;
@@ -52,11 +54,14 @@ void Session::Release(Heir& heir) {
 size_t Session::OnInput(const Bytes& input) {
   context_.now = context_.runtime.Now();
   ++inputs_;
-  context_.streaming = context_.under_way >= kRequestsOfAStream || context_.runtime.Chaos("gateway.stream");
+  JudgeLoad();
+  const bool in_round = rounds_.holds(context_.now);
+  ClientPace::Input seen;
   if (dropping_ && idle()) dropping_ = false;
   input_.Clear();
   if (const uint64_t received = consumed_ + input.size(); received > received_) {
-    dispatcher_.connection_tracker().OnInput(received, consumed_ == received_ && dispatcher_.at_rest());
+    dispatcher_.connection_tracker().OnInput(received, consumed_ == received_ && dispatcher_.at_rest(),
+                                             in_round ? kRoundGap : Duration());
     dispatcher_.quarantine_check().OnInput();
     orders().outage_clock().OnArrival(received, context_.now);
     if (AwaitsProof() && consumed_ == received_) NoteReading();
@@ -68,10 +73,17 @@ size_t Session::OnInput(const Bytes& input) {
       orders().BeginPipeline(dispatcher_.client().library.empty());
     }
     if (call_.streams()) orders().NoteStream();
+    seen = {.overlaps = call_.streams() && owes_replies(), .ample = received - received_ >= ample_input_};
     received_ = received;
   }
   closing_ |= dispatcher_.card().killed();
+  const uint64_t reads = context_.reads;
+  const uint64_t writes = context_.writes;
+  orders().SetPace(pace_.patient(context_.now), in_round);
   const size_t consumed = closing_ ? 0 : Consume(input);
+  seen.reads = context_.reads - reads;
+  seen.writes = context_.writes - writes;
+  pace_.OnInput(seen, context_.now);
   using enum resp::AdmissionQueue::Stop;
   const bool waits = paused_ && !closing_ && heir_ == nullptr && !OutputFull();
   // In an overload every connection stalls, and so makes its sender's others wait at the quarantine check.
@@ -84,7 +96,7 @@ size_t Session::OnInput(const Bytes& input) {
   if (closing_) return input.size();
   if (input_.bytes() == 0) input_.Set(context_.request_bytes, input.size() - consumed);
   NoteQuiet();  // A client that waits for each reply is sure to be quiet only until that leaves.
-  KeepBeat();
+  JoinOrLeaveRounds();
   if (paused_) stream_->PauseInput(!ReadsAhead());
   if (paused_) context_.switchboard.LookAgain(id_);
   return consumed;
@@ -247,14 +259,22 @@ void Session::Resume() {
   stream_->PauseInput(false);
 }
 
-// While its writes would only wait for their nodes' beat, a client that does nothing but write is read just before
-// that.
-void Session::KeepBeat() {
-  if (dispatcher_.writes_in_a_row() < kWritesOfAWriter || input_.bytes() > kSmallBytes ||
-      context_.now - context_.off_beat_at < kOnBeatFor) {
-    stream_->ReadAtBeats({});
-  } else if (dispatcher_.idle()) {
-    stream_->ReadAtBeats(kOnBeatFor);
+void Session::JudgeLoad() {
+  if (context_.writes_under_way >= kWritesOfAStream) context_.streams_until = context_.now + kStreamLingers;
+  context_.streaming = context_.now < context_.streams_until || context_.runtime.Chaos("gateway.stream");
+  if (context_.lone_requests >= kClientsOfACrowd) context_.runtime.ExpectStream(kStreamLingers);
+}
+
+// Without a stream, a client that does nothing but write still loses nothing by rounds while its nodes keep the beat.
+void Session::JoinOrLeaveRounds() {
+  const Instant now = context_.now;
+  const bool patient = now < context_.streams_until && pace_.patient(now);
+  const bool only_writes =
+      dispatcher_.writes_in_a_row() >= kWritesOfAWriter && now - context_.off_beat_at >= kStreamLingers;
+  if (input_.bytes() > kSmallBytes || !(patient || only_writes)) {
+    rounds_.Leave(*stream_);
+  } else if (patient || dispatcher_.idle()) {
+    rounds_.Join(*stream_, now);
   }
 }
 
@@ -281,7 +301,7 @@ void Session::Step(bool news) {
   connection_tracker.Watch(flow());
   if (connection_tracker.gone()) return Detach().reset();
   if (!dispatcher_.bars().empty()) SeekProof();
-  KeepBeat();
+  JoinOrLeaveRounds();
   may_leave_ = heir_ != nullptr && (!orders().outlet().kept_from() || call_.streams()) && dispatcher_.MayLeave();
   for (; dropped_ > 0 && dispatcher_.idle() && stream_->queued_bytes() < kErrorBytesAtOnce; --dropped_) {
     if (dropped_ > 1) {

@@ -65,7 +65,8 @@ class Session final : StreamHandler {
   bool OutputFull() const;
   // Whether input is still taken in while commands are not.
   bool ReadsAhead() const;
-  void KeepBeat();
+  void JudgeLoad();
+  void JoinOrLeaveRounds();
   void Resume();
   std::unique_ptr<Stream> Detach(ConnectionTracker::End end = ConnectionTracker::End::kClosed);
 
@@ -97,6 +98,9 @@ class Session final : StreamHandler {
   bool dropping_ = false;
   uint64_t dropped_ = 0;  // Those that have yet to get their error.
 
+  ClientPace pace_;
+  RoundMembership rounds_;
+  const size_t ample_input_;  // As in ClientPace.
   WholeCall call_;
   uint64_t sought_ = 0;  // The replies for which proof was last sought.
   Duration look_after_{};

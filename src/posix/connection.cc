@@ -120,6 +120,8 @@ bool Connection::IsPlain(const Stream& stream) {
   return transport != nullptr && typeid(*transport) == typeid(Transport);
 }
 
+bool Connection::CanLoosen(const Stream& stream) { return IsPlain(stream) && !Handle::Of(stream).send_error_; }
+
 bool Connection::HasInput(const Stream& stream) {
   const Connection& self = Handle::Of(stream);
   int in_kernel = 0;
@@ -135,7 +137,7 @@ void Connection::BeforeFailure(const Stream& stream, Task task) {
 
 std::optional<LooseSocket> Connection::Loosen(std::unique_ptr<Stream> stream) {
   Connection& self = Handle::Of(*stream);
-  if (!IsPlain(*stream) || self.send_error_) return std::nullopt;
+  if (!CanLoosen(*stream)) return std::nullopt;
   self.loop_.Unwatch(self.socket_.get(), self);
   LooseSocket loose{std::move(self.socket_), self.remote_, std::string(self.input_.unconsumed().view())};
   for (OutputQueue& output = self.output_; !output.empty(); output.Drop(output.front().size())) {

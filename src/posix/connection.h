@@ -41,6 +41,8 @@ class Connection final : public EventLoop::Watcher, public std::enable_shared_fr
   void Adopt(LooseSocket loose);
   // Whether the stream, which must be a connection's, has no TLS, so that it can go on in another process.
   static bool IsPlain(const Stream& stream);
+  // Whether Loosen would succeed.
+  static bool CanLoosen(const Stream& stream);
   // Whether some input has arrived that no handler has consumed.
   static bool HasInput(const Stream& stream);
   // Negative once the connection has failed.

@@ -18,6 +18,7 @@ constexpr size_t kWatcherBytes = 320;  // About a connection's.
 
 constexpr Duration kStreamGap = 1ms;
 constexpr Duration kLeadOfBeat = 1ms;
+constexpr Duration kLookGap = kFlushBeat / 2;
 
 // Each watcher makes a system call, which is time enough for the next two to arrive from memory.
 template <class Item, class Projection>
@@ -105,7 +106,7 @@ void EventLoop::WatchAtBeats(int fd, uint32_t events, Watcher& watcher, Duration
 void EventLoop::AwaitBeat() {
   if (at_beats_.empty() || std::exchange(awaits_beat_, true)) return;
   const Duration wall = std::chrono::system_clock::now().time_since_epoch();
-  After(kFlushBeat - (wall + kLeadOfBeat) % kFlushBeat, [this] { OnBeat(); });
+  After(kLookGap - (wall + kLeadOfBeat) % kLookGap, [this] { OnBeat(); });
 }
 
 void EventLoop::OnBeat() {
@@ -167,14 +168,17 @@ void EventLoop::RestInStream() {
   const bool has_work = !posted_.empty() || !at_turn_end_.empty() || (!timers_.empty() && timers_.front().due <= now);
   turn_began_ = has_work ? now : std::max(now, turn_began_ + kStreamGap);
   std::this_thread::sleep_for(turn_began_ - now);
+  busy_time_ -= turn_began_ - now;
 }
 
 void EventLoop::Poll() {
   if (turn_gap_ > Duration{}) AwaitTurn();
   if (stream_until_) RestInStream();
-  const int count =
-      epoll_wait(epoll_.get(), events_.data(), static_cast<int>(events_.size()), PrepareToSleep() ? -1 : 0);
+  const bool sleeps = PrepareToSleep();
+  if (sleeps) busy_time_ += BootClock() - busy_since_;
+  const int count = epoll_wait(epoll_.get(), events_.data(), static_cast<int>(events_.size()), sleeps ? -1 : 0);
   TERCET_CHECK(count >= 0 || errno == EINTR);
+  if (sleeps) busy_since_ = BootClock();
   {
     const std::lock_guard lock(mutex_);
     asleep_ = false;

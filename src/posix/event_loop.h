@@ -41,14 +41,17 @@ class EventLoop {
   // Also cancels events that this turn has yet to deliver.
   void Unwatch(int fd, Watcher& watcher);
 
-  // For this long, the descriptor does not wake the loop, which looks at it only a millisecond before each kFlushBeat.
-  // Zero ends that. Requires: it is watched, for these events.
+  // For this long, the descriptor does not wake the loop, which looks at it only a millisecond before each kFlushBeat,
+  // and halfway between those. Zero ends that. Requires: it is watched, for these events.
   void WatchAtBeats(int fd, uint32_t events, Watcher& watcher, Duration length);
 
   // Holds a loop that would wake more often than this, for long, to one turn in each `gap`.
   void SpaceTurns(Duration gap) { turn_gap_ = gap; }
   // For this long, a loop with nothing left to do rests until a millisecond after its last turn began.
   void ExpectStream(Duration length) { stream_until_ = BootClock() + length; }
+
+  // How long it has had work so far, with the time in which it was kept from its core meanwhile.
+  Duration BusyTime() const { return busy_time_ + (BootClock() - busy_since_); }
 
   void Post(Task task) { posted_.push_back(std::move(task)); }
   void After(Duration delay, Task task);
@@ -107,6 +110,8 @@ class EventLoop {
   std::vector<Timer> timers_;  // A heap, earliest first.
   uint64_t timer_count_ = 0;
   Instant alarm_at_;
+  Duration busy_time_{};  // Before `busy_since_`.
+  Instant busy_since_ = BootClock();
   Duration turn_gap_{};
   Instant next_turn_at_;
   std::optional<Instant> stream_until_;

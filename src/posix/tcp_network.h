@@ -41,6 +41,7 @@ class TcpNetwork final : public Network {
   std::unique_ptr<Stream> Adopt(LooseSocket loose, bool secure);
   // From now on, one read of an accepted stream takes no more than `room` says, or than its handler expects.
   void LimitReads(Function<size_t()> room) { connections_.read_room = std::move(room); }
+  Duration LoopBusyTime() const { return loop_.BusyTime(); }
   // Waits for its threads, which hand the loop no task after this.
   void Shutdown() {
     handshakes_.Shutdown();

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <map>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
 #include <optional>
 
@@ -66,7 +66,8 @@ class Sender final : StreamHandler {
   SharedPermit permit_;
   Card card_;
   Address address_;
-  std::map<uint32_t, RemoteSession*> remote_sessions_;
+  // Nothing may depend on its order.
+  boost::unordered_flat_map<uint32_t, RemoteSession*> remote_sessions_;
   std::pair<uint32_t, RemoteSession*> latest_;
 
   uint64_t requests_ = 0;  // These three are of the present link.

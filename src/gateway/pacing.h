@@ -1,0 +1,85 @@
+#pragma once
+
+// A packet, with the wake-ups at both its ends, costs as much as dozens of writes. So while a stream of writes passes
+// through a thread, clients that don't wait for each reply are served in rounds: one every kRoundGap reads their
+// sockets and the links, and sends all that has come of it. A request then waits at most one gap on its way in, and one
+// on its way out. Clients that wait for their replies are always served at once. See journal/gateway-rounds.md.
+
+#include <cstdint>
+
+#include "runtime/schedule.h"
+
+namespace tercet::gateway {
+
+// A thread carries a stream while it has this many writes under way.
+inline constexpr size_t kWritesOfAStream = 256;
+// So many clients that each wait for one reply are a crowd. They wait for each other longer than a loop's rest lasts.
+inline constexpr size_t kClientsOfACrowd = 256;
+// For how long either is taken to go on. It spans the lulls between an owner's commits.
+inline constexpr Duration kStreamLingers = 32ms;
+
+// Every second round comes this long before the nodes' beat, for which the writes would wait in any case.
+inline constexpr Duration kRoundGap = kFlushBeat / 2;
+inline constexpr Duration kLeadOfBeat = 1ms;
+inline void AtNextRound(Runtime& runtime, Task task) { AtNextBeat(runtime, kRoundGap, std::move(task), kLeadOfBeat); }
+
+// When a request must leave for its node.
+enum class Urgency : uint8_t {
+  kNow,
+  kNextRound,
+  kByBeat,  // In this round if that fills a packet, or else in the last before the nodes' beat.
+};
+
+// Whether a stream is read only in rounds. That lapses by itself, so an idle thread has no rounds.
+class RoundMembership {
+ public:
+  bool holds(Instant now) const { return now < until_; }
+
+  void Join(Stream& stream, Instant now) {
+    if (until_ - now > kStreamLingers / 2) return;
+    until_ = now + kStreamLingers;
+    stream.ReadAtBeats(kStreamLingers);
+  }
+  void Leave(Stream& stream) {
+    if (std::exchange(until_, {}) != Instant()) stream.ReadAtBeats({});
+  }
+
+ private:
+  Instant until_;
+};
+
+// What a client's recent input says of its patience.
+class ClientPace {
+ public:
+  struct Input {
+    bool overlaps = false;  // The client has sent it without waiting for the replies to earlier calls.
+    bool ample = false;     // So large that the socket might have filled by the next round.
+    uint64_t reads = 0;
+    uint64_t writes = 0;
+  };
+
+  void OnInput(const Input& input, Instant now) {
+    if (input.overlaps && (input.writes == 0 || ++overlaps_ > kInputsToJudge)) overlaps_until_ = now + kMemory;
+    if (input.overlaps || input.reads + input.writes > 1) pipelines_until_ = now + kMemory;
+    if (input.ample || (input.reads >= kReadsOfABatch && input.reads > input.writes)) eager_until_ = now + kMemory;
+  }
+
+  // Whether it can wait for rounds.
+  bool patient(Instant now) const { return now < overlaps_until_ && now >= eager_until_; }
+  bool pipelines(Instant now) const { return now < pipelines_until_; }
+
+ private:
+  static constexpr Duration kMemory = 1s;
+  // Such a reader pays for its own packets, and rounds would cap its rate if it keeps a fixed number of reads in
+  // flight.
+  static constexpr uint64_t kReadsOfABatch = 16;
+  // The admission queue knows a writer that has a pace of its own by its small inputs, which rounds would join.
+  static constexpr uint64_t kInputsToJudge = 64;
+
+  uint64_t overlaps_ = 0;
+  Instant overlaps_until_;
+  Instant pipelines_until_;
+  Instant eager_until_;
+};
+
+}  // namespace tercet::gateway
