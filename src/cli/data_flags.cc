@@ -36,7 +36,7 @@ Result<> ThroughOwnGateway(const ClusterAccess& cluster, const Work& work) {
     return posix::SystemFailure("can't make a socket");
   }
   const auto shared = std::make_shared<gateway::Shared>((*theirs)->Random());
-  Lane lane(std::move(*theirs), {.cluster = *nodes}, shared, {});
+  Lane lane(0, std::move(*theirs), {.cluster = *nodes}, shared, {});
   lane.Admit({.socket = {posix::Fd(ends[0])}, .state = gateway::ConnectionState()});
   std::unique_ptr<Stream> stream = (*ours)->sockets().Adopt({posix::Fd(ends[1])}, false);
   transfer::Client client(std::move(*ours), std::move(stream), "the cluster");

@@ -353,6 +353,40 @@ void ConnectionTracker::Fence(bool writes, Instant origin) {
   if (quarantine_.Raise(remains, context_.now, !hung_up(), origin)) context_.runtime.Count("gateway.sender_fenced");
 }
 
+ConnectionTracker::Trail ConnectionTracker::Leave() {
+  TERCET_CHECK(calm() && requests_.empty());
+  return {.watched = socket_inspector_.WatchInTransit(*stream_, client_.id),
+          .written = std::exchange(requests_.written(), {}),
+          .sender = sender_,
+          .received = received_,
+          .piece_bytes = piece_bytes_,
+          .call_began_at = call_began_at_,
+          .cancels_until = cancels_until_,
+          .moved_at = moved_at_,
+          .aged_at = aged_at_,
+          .input_at = input_at_,
+          .local = local_,
+          .read_all = read_all_,
+          .older_precede_pause = older_precede_pause_,
+          .many_users = many_users_};
+}
+
+void ConnectionTracker::Follow(Trail trail) {
+  requests_.written() = std::move(trail.written);
+  sender_ = trail.sender;
+  received_ = trail.received;
+  piece_bytes_ = trail.piece_bytes;
+  call_began_at_ = trail.call_began_at;
+  cancels_until_ = trail.cancels_until;
+  moved_at_ = trail.moved_at;
+  aged_at_ = trail.aged_at;
+  input_at_ = trail.input_at;
+  local_ = trail.local;
+  read_all_ = trail.read_all;
+  older_precede_pause_ = trail.older_precede_pause;
+  many_users_ = trail.many_users;
+}
+
 Remains ConnectionTracker::Export() {
   const Knowledge known = std::max(known_, refusal_ && !Pipelines() ? refusal_->in_all : Knowledge::kNothing);
   const std::string& program = client_.name.empty() ? client_.library : client_.name;

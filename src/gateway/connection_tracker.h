@@ -37,6 +37,24 @@ class ConnectionTracker {
     kOfLostWatch,
   };
 
+  // All that a calm tracker knows and Remains don't tell exactly, for another thread to go on with.
+  struct Trail {
+    std::shared_ptr<void> watched;  // By the SocketInspector.
+    WrittenKeys written;
+    Sender sender;
+    uint64_t received = 0;
+    uint64_t piece_bytes = 0;
+    Instant call_began_at;
+    Instant cancels_until;
+    Instant moved_at;
+    Instant aged_at;
+    Instant input_at;
+    bool local = false;
+    bool read_all = false;
+    bool older_precede_pause = false;
+    bool many_users = false;
+  };
+
   // `stream` must last until OnEnd.
   ConnectionTracker(Context& context, SessionId session, const ConnectionState& state, const Stream& stream,
                     const resp::Client& client, RequestQueue& orders, Function<Unfinished()> unfinished);
@@ -88,6 +106,14 @@ class ConnectionTracker {
   // Call the first before the second, if the connection leaves whole.
   void ForgetIfRested(const Flow& flow);
   Remains Export();
+  // Whether nothing is being judged.
+  bool calm() const {
+    return !hung_up() && stake_ == Stake::kWritesAndTransaction && !refusal_ && doubt_ == nullptr && !stalled_ &&
+           !cut_off_ && !deserted_ && !Hesitates();
+  }
+  // Requires: it is calm, and all orders are answered. Only OnEnd may follow.
+  Trail Leave();
+  void Follow(Trail trail);
 
  private:
   // Less than a library's buffer, and than the first packet of a piece that fills it.

@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <cstdint>
 #include <map>
+#include <optional>
 
 #include "base/buffer.h"
+#include "gateway/mobility.h"
 #include "gateway/options.h"
 #include "gateway/pacing.h"
 #include "gateway/routing_table.h"
@@ -55,6 +57,7 @@ struct Context {
   const Options options;
   Shared& shared;
   Switchboard& switchboard;
+  std::optional<Mobility> mobility;  // None if connections stay where they are.
   RoutingTable routing_table;
   // The time when the present input, or step, began. Reading the clock for each command would cost as much as parsing
   // it.
@@ -68,6 +71,8 @@ struct Context {
   uint64_t commands = 0;  // Those that `shared` does not count yet.
   uint64_t writes = 0;    // Likewise for the runtime's counters.
   uint64_t reads = 0;
+  uint64_t pipelined = 0;    // As in ThreadPacker::Sample.
+  size_t guests = 0;         // Connections whose home is another thread.
   uint64_t next_number = 1;  // For a write.
   Bytes settled;             // An encoded Settled, for all the thread's senders.
   uint64_t settled_version = 0;
@@ -122,6 +127,10 @@ struct Context {
     constexpr size_t kLeastRead = 4 * kKiB;
     constexpr size_t kParts = 16;
     return std::max(kLeastRead, (PipelineRoom() - std::min(PipelineRoom(), request_bytes)) / kParts);
+  }
+  double MemoryUsed() const {
+    const size_t bytes = std::max({request_bytes, reply_bytes + reserved_bytes, connection_bytes});
+    return static_cast<double>(bytes) / static_cast<double>(most_bytes);
   }
   bool has_room() const { return std::max(request_bytes, reply_bytes) < most_bytes && order_bytes < PipelineRoom(); }
 };

@@ -34,15 +34,17 @@ void HashKeys(const Command& command, Args args, std::vector<KeyHash>& hashes) {
 }  // namespace
 
 Dispatcher::Dispatcher(Context& context, SessionId session, LinkPools& link_pools, LocalCommands& local,
-                       const ConnectionState& state, const Stream& stream)
+                       const ConnectionState& state, const Stream& stream, MovedConnection* moved)
     : Intake(client_, context.runtime, context.recorder, context.request_bytes),
       context_(context),
       session_(session),
       link_pools_(link_pools),
       local_(local),
-      client_{.id = state.id, .address = stream.remote(), .card = &card_},
+      card_(moved != nullptr ? std::move(moved->card) : std::make_unique<resp::Card>()),
+      client_{.id = state.id, .address = stream.remote(), .card = card_.get()},
       dialled_(state.dialled),
       from_afar_(state.from_afar),
+      was_bulk_load_(moved == nullptr || moved->bulk_load),
       link_pool_(state.login.empty() ? link_pools.anonymous() : link_pools.Resume(state.login)),
       router_(context, session, client_, link_pool_),
       requests_(context, session, router_),
@@ -56,9 +58,13 @@ Dispatcher::Dispatcher(Context& context, SessionId session, LinkPools& link_pool
   };
   Import(state);
   NoteWhatACrashWouldTake();
-  card_.Enrol(context.shared.activity.roster, client_, dialled_);
-  card_.Inherit(state.login.size() == 2 ? std::optional(state.login[0]) : std::nullopt,
-                state.remains.opened_ns != 0 ? context.now - connection_tracker_.opened_at() : Duration());
+  if (moved != nullptr) {
+    connection_tracker_.Follow(std::move(moved->trail));
+    return;
+  }
+  card_->Enrol(context.shared.activity.roster, client_, dialled_);
+  card_->Inherit(state.login.size() == 2 ? std::optional(state.login[0]) : std::nullopt,
+                 state.remains.opened_ns != 0 ? context.now - connection_tracker_.opened_at() : Duration());
 }
 
 void Dispatcher::Import(const ConnectionState& state) {
@@ -88,7 +94,6 @@ void Dispatcher::Import(const ConnectionState& state) {
 }
 
 ConnectionState Dispatcher::Export() {
-  connection_tracker_.ForgetIfRested({.answered = true, .consumed = true});
   std::vector<ConnectionState::Watched> watches;
   for (const auto& [key, id] : watched().keys()) watches.push_back({key, id});
   return {.id = client_.id,
@@ -109,6 +114,19 @@ ConnectionState Dispatcher::Export() {
           .remains = connection_tracker_.Export()};
 }
 
+bool Dispatcher::calm() const {
+  return link_pool_->standing() == LinkPool::Standing::kAccepted && has_permit() && !logging_out_ && !login_failed_ &&
+         !in_transaction() && watched().empty() && router_.doubts().empty() && bars_.empty() &&
+         connection_tracker_.calm() && quarantine_check_.calm();
+}
+
+void Dispatcher::Leave(MovedConnection& moved) {
+  moved.card = std::exchange(card_, std::make_unique<resp::Card>());
+  client_.card = card_.get();
+  moved.trail = connection_tracker_.Leave();
+  moved.bulk_load = is_bulk_load();
+}
+
 Unfinished Dispatcher::Begun() const {
   Unfinished begun{.watched_slot = watched_slot(), .multi_slot = multi_slot()};
   for (const auto& [key, id] : watched().keys()) begun.watched.push_back(HashOfKey(key));
@@ -118,7 +136,7 @@ Unfinished Dispatcher::Begun() const {
 void Dispatcher::FollowLinkPool() {
   if (logging_out_ || client_.permit == link_pool_->permit()) return;
   client_.permit = link_pool_->permit();
-  if (client_.permit) card_.Show(client_);
+  if (client_.permit) card_->Show(client_);
 }
 
 bool Dispatcher::AwaitsLogin() {
@@ -267,7 +285,7 @@ void Dispatcher::RunScan(const Command& command, Args args) {
 
 void Dispatcher::RunKeyless(const Command& command, Args args) {
   std::variant<resp::Reply, LocalTask> outcome = local_.Run(command, args, *this);
-  if (client_.quit && card_.killed()) requests_.Spare();
+  if (client_.quit && card_->killed()) requests_.Spare();
   if (auto* reply = std::get_if<resp::Reply>(&outcome)) return Send(std::move(*reply));
   local_task_ = std::move(std::get<LocalTask>(outcome));
   context_.switchboard.Wake(session_);
@@ -479,7 +497,7 @@ void Dispatcher::Abandon() {
   application_.reset();
   local_task_ = nullptr;
   meter().Place(requests_.taken());
-  card_.Withdraw();
+  card_->Withdraw();
   ClearTransaction();
   requests_.Abandon();
 }

@@ -7,6 +7,7 @@
 #include "gateway/caller.h"
 #include "gateway/connection_state.h"
 #include "gateway/link_pools.h"
+#include "gateway/moved_connection.h"
 #include "gateway/quarantine/open_transaction.h"
 #include "gateway/quarantine_check.h"
 #include "gateway/request_queue.h"
@@ -17,13 +18,14 @@ namespace tercet::gateway {
 // Turns each of a client's commands at a gateway into an order, or a local task. Keeps its login and its open MULTI.
 class Dispatcher final : public resp::Intake, Caller {
  public:
+  // `moved` is null unless the connection comes from another thread.
   Dispatcher(Context& context, SessionId session, LinkPools& link_pools, LocalCommands& local,
-             const ConnectionState& state, const Stream& stream);
+             const ConnectionState& state, const Stream& stream, MovedConnection* moved);
 
   RequestQueue& orders() { return requests_; }
   const RequestQueue& orders() const { return requests_; }
   resp::Client& client() override { return client_; }
-  resp::Card& card() { return card_; }
+  resp::Card& card() { return *card_; }
   bool has_local_task() const { return static_cast<bool>(local_task_); }
   bool has_permit() const { return client_.permit != nullptr; }
   // Whether the nodes no longer take the login that it once gave.
@@ -45,6 +47,12 @@ class Dispatcher final : public resp::Intake, Caller {
   // These two require that it is idle. If it is not ready, it has become busy, or stays.
   bool ReadyToLeave();
   ConnectionState Export();
+  // Whether it could go on in another thread, once it is idle, with nothing lost.
+  bool calm() const;
+  // Requires: it is calm and idle, and has been exported. Only Abandon may follow.
+  void Leave(MovedConnection& moved);
+  // As Intake::only_loads, for its time on all threads.
+  bool is_bulk_load() const { return was_bulk_load_ && only_loads(); }
 
   // Takes what the nodes now say of its login.
   void FollowLinkPool();
@@ -80,7 +88,7 @@ class Dispatcher final : public resp::Intake, Caller {
   // The door never refuses a bulk load. So while it refuses others, the load must leave no queue at the nodes.
   bool makes_way() const {
     constexpr uint64_t kFewCommands = 64;
-    return only_loads() && requests_.taken() - requests_.replies_given() >= kFewCommands &&
+    return is_bulk_load() && requests_.taken() - requests_.replies_given() >= kFewCommands &&
            context_.door.refusing(context_.now);
   }
 
@@ -140,10 +148,11 @@ class Dispatcher final : public resp::Intake, Caller {
   const SessionId session_;
   LinkPools& link_pools_;
   LocalCommands& local_;
-  resp::Card card_;
+  std::unique_ptr<resp::Card> card_;
   resp::Client client_;
   const Address dialled_;
   const bool from_afar_;
+  const bool was_bulk_load_;
   std::shared_ptr<LinkPool> link_pool_;
   Router router_;
   RequestQueue requests_;

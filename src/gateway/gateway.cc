@@ -34,7 +34,7 @@ class Gateway::Impl final : Switchboard {
     for (Seat& seat : seats_) seat.session.reset();
   }
 
-  void Adopt(std::unique_ptr<Stream> stream, ConnectionState state) {
+  void Adopt(std::unique_ptr<Stream> stream, ConnectionState state, MovedConnection* moved = nullptr) {
     context_.now = context_.runtime.Now();
     if (state.id == 0) {
       state.id = ++shared_->connections_received;
@@ -46,7 +46,7 @@ class Gateway::Impl final : Switchboard {
     }
     const SessionId id = free_.back();
     free_.pop_back();
-    seats_[id].session = std::make_unique<Session>(context_, id, link_pools_, *local_, std::move(stream), state);
+    seats_[id].session = std::make_unique<Session>(context_, id, link_pools_, *local_, std::move(stream), state, moved);
     ReleaseIfMovable(*seats_[id].session);
   }
 
@@ -54,6 +54,16 @@ class Gateway::Impl final : Switchboard {
     movable_ = std::move(movable);
     heir_ = std::move(take);
     ForEach([this](Session& session) { ReleaseIfMovable(session); });
+  }
+
+  void EnableMoves(Mobility mobility) {
+    mobility.carry = [this, carry = std::move(mobility.carry)](std::unique_ptr<Stream> stream, ConnectionState state,
+                                                               std::unique_ptr<MovedConnection> moved) mutable {
+      moved->shared = shared_;
+      carry(std::move(stream), std::move(state), std::move(moved));
+    };
+    context_.mobility = std::move(mobility);
+    packer_.emplace(shared_->thread_loads, context_.mobility->thread, SampleLoad());
   }
 
   template <class Visit>
@@ -182,6 +192,26 @@ class Gateway::Impl final : Switchboard {
       free_.push_back(id);
     }
     stepping_.clear();
+    Balance();
+  }
+
+  ThreadPacker::Sample SampleLoad() {
+    return {.now = context_.runtime.Now(),
+            .busy_time = context_.mobility->busy_time(),
+            .pipelined = context_.pipelined,
+            .memory_used = context_.MemoryUsed(),
+            .has_guests = context_.guests > 0};
+  }
+
+  void Balance() {
+    if (!packer_ || !packer_->wants_sample(context_.now)) return;
+    using enum ThreadPacker::Verdict::Kind;
+    const ThreadPacker::Verdict verdict = packer_->Observe(SampleLoad());
+    if (verdict.kind == kPack) ForEach([&verdict](Session& session) { session.PackInto(verdict.to); });
+    if (verdict.kind == kSendGuestsHome) ForEach([](Session& session) { session.GoHome(); });
+    if (!context_.runtime.Chaos("gateway.move")) return;
+    const size_t next = (context_.mobility->thread + 1) % context_.options.threads;
+    ForEach([next](Session& session) { session.MoveTo(next); });
   }
 
   void ReleaseIfMovable(Session& session) {
@@ -217,6 +247,7 @@ class Gateway::Impl final : Switchboard {
     link_pools_.Tick();
     link_pools_.ForEach([&suspects](const LinkPool& link_pool) { suspects |= link_pool.suspects_a_node(); });
     RefreshSlotTable(suspects);
+    Balance();
   }
 
   void TickSessions() {
@@ -242,6 +273,7 @@ class Gateway::Impl final : Switchboard {
   uint64_t number_at_tick_ = 0;
   Function<bool(const Stream&)> movable_;
   Session::Heir heir_;
+  std::optional<ThreadPacker> packer_;
   Ticker link_ticker_;
   Ticker session_ticker_;
   Lifetime life_;
@@ -259,6 +291,12 @@ void Gateway::Accept(std::unique_ptr<Stream> stream, const Address& dialled) {
 void Gateway::Adopt(std::unique_ptr<Stream> stream, const ConnectionState& state) {
   impl_->Adopt(std::move(stream), state);
 }
+
+void Gateway::Adopt(std::unique_ptr<Stream> stream, const ConnectionState& state, MovedConnection& moved) {
+  impl_->Adopt(std::move(stream), state, &moved);
+}
+
+void Gateway::EnableMoves(Mobility mobility) { impl_->EnableMoves(std::move(mobility)); }
 
 void Gateway::Release(Function<bool(const Stream&)> movable, Callback<std::unique_ptr<Stream>, ConnectionState> take) {
   impl_->Release(std::move(movable), std::move(take));

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "gateway/connection_state.h"
+#include "gateway/mobility.h"
 #include "gateway/options.h"
 #include "gateway/shared.h"
 #include "runtime/runtime.h"
@@ -36,6 +37,10 @@ class Gateway {
   void Accept(std::unique_ptr<Stream> stream, const Address& dialled);
   // Goes on with a connection that another gateway has released. A node checks its login again.
   void Adopt(std::unique_ptr<Stream> stream, const ConnectionState& state);
+  // The same for one that another thread has given up.
+  void Adopt(std::unique_ptr<Stream> stream, const ConnectionState& state, MovedConnection& moved);
+  // Lets it give connections to the other threads, as ThreadPacker decides. Call it before any comes.
+  void EnableMoves(Mobility mobility);
   // From now on, each connection that `movable` picks takes no more commands, and goes to `take` once its replies have
   // all been written to its stream. Its stream then has no handler. The others are served as before.
   void Release(Function<bool(const Stream&)> movable, Callback<std::unique_ptr<Stream>, ConnectionState> take);

@@ -10,6 +10,8 @@
 namespace tercet::gateway {
 
 struct Options {
+  static constexpr size_t kMostThreads = 256;
+
   std::vector<Address> cluster;  // Any write nodes or backups.
   std::string name;              // For status.
   bool tls = false;              // Whether its port speaks it.

@@ -52,6 +52,8 @@ class QuarantineCheck {
   // The client is told of the last verdict, which was neither kRun nor kWait.
   void OnTurnedAway(const Write& write, Verdict verdict);
   bool waiting() const { return waiting_ != nullptr; }
+  // Whether a new check would give the same verdicts as this one.
+  bool calm() const { return !waiting() && warned_by_ == nullptr && !keyless_warned_; }
   // Whether the write that last had to wait still has to.
   bool Waits() { return waiting() && Judge(*waiting_) == Verdict::kWait; }
   // Requires: it is a refusal.

@@ -46,6 +46,7 @@ class Router {
 
   // The slots on which a write has got -UNCERTAIN. Only the owner's next answer tells that it can't land later.
   std::set<Slot>& doubts() { return doubts_; }
+  const std::set<Slot>& doubts() const { return doubts_; }
   // Whether each of those has an owner with a link that is ready, which has then ended any that was given up.
   bool ReachesDoubts();
 

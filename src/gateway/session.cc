@@ -14,20 +14,41 @@ constexpr size_t kAmpleTcpInput = 64 * kKiB;
 constexpr Duration kFirstLook = 250us;
 constexpr Duration kLastLook = 50ms;
 constexpr Duration kLongestTurn = 2ms;
+// A move is put off if no reply comes for this long, so that one slow owner does not hold up the requests for others.
+constexpr Duration kLongestDrainStall = 100ms;
+constexpr Duration kDrainAgainAfterStall = 2s;
+constexpr Duration kDrainAgainAfter = 10ms;
+// With more replies unsent, the client is not reading, and gains nothing by a move.
+constexpr size_t kMostCarriedBytes = 256 * kKiB;
 
 }  // namespace
 
 Session::Session(Context& context, SessionId id, LinkPools& link_pools, LocalCommands& local,
-                 std::unique_ptr<Stream> stream, const ConnectionState& state)
+                 std::unique_ptr<Stream> stream, const ConnectionState& state, MovedConnection* moved)
     : context_(context),
       id_(id),
       stream_(std::move(stream)),
-      dispatcher_(context, id, link_pools, local, state, *stream_),
+      dispatcher_(context, id, link_pools, local, state, *stream_, moved),
       ample_input_(stream_->remote().port == 0 ? kAmpleUnixInput : kAmpleTcpInput),
       trusted_at_(context.now),
       progress_at_(context.now) {
   ++context_.shared.connections;
   itself_.Set(context_.connection_bytes, kConnectionBytes);
+  if (moved != nullptr) {
+    home_ = moved->home;
+    guest_ = moved->home != moved->to;
+    context_.guests += guest_ ? 1 : 0;
+    consumed_ = moved->consumed;
+    received_ = moved->received;
+    call_ = moved->call;
+    pace_ = moved->pace;
+    queue_.set_shown_pace(moved->shown_pace);
+    BeginPipeline();
+    if (call_.streams()) orders().NoteStream();
+    stream_->Trust();
+  } else if (context_.mobility && context_.mobility->movable(*stream_)) {
+    home_ = context_.mobility->thread;
+  }
   stream_->ExpectCopies(0);
   stream_->SetHandler(this);
 }
@@ -35,6 +56,7 @@ Session::Session(Context& context, SessionId id, LinkPools& link_pools, LocalCom
 std::unique_ptr<Stream> Session::Detach(ConnectionTracker::End end) {
   if (!stream_) return nullptr;
   --context_.shared.connections;
+  context_.guests -= guest_ ? 1 : 0;
   queue_.Clear();
   input_.Clear();
   output_.Clear();
@@ -50,6 +72,63 @@ void Session::Release(Heir& heir) {
   heir_ = &heir;
   context_.switchboard.Wake(id_);
 }
+
+void Session::PackInto(size_t thread) {
+  if (pace_.pipelines(context_.now)) MoveTo(thread);
+}
+
+void Session::GoHome() {
+  if (guest_) MoveTo(*home_);
+}
+
+void Session::MoveTo(size_t thread) {
+  if (!stream_ || !home_ || std::exchange(destination_, thread) == thread) return;
+  context_.switchboard.Wake(id_);
+}
+
+bool Session::CanMove() {
+  return heir_ == nullptr && !closing_ && !input_ended_ && !dropping_ && !refusing_ && !yields_ &&
+         !parser_.skipping() && !orders().outlet().kept_from() && stream_->queued_bytes() <= kMostCarriedBytes &&
+         dispatcher_.calm() && context_.mobility->movable(*stream_);
+}
+
+// A client that does not stream is left alone until it rests, so that no call of its library is cut in two.
+void Session::PrepareMove() {
+  const Instant now = context_.now;
+  if (!draining_since_) {
+    if (call_.streams() && now >= drain_after_ && CanMove()) draining_since_ = now;
+  } else if (std::exchange(replies_in_drain_, orders().replies_given()) != replies_in_drain_) {
+    draining_since_ = now;
+  }
+  if (!draining_since_) return;
+  const bool stalled = now - *draining_since_ >= kLongestDrainStall;
+  if (!stalled && CanMove()) return context_.switchboard.LookAgain(id_);
+  draining_since_.reset();
+  drain_after_ = now + (stalled ? kDrainAgainAfterStall : kDrainAgainAfter);
+}
+
+void Session::Move() {
+  context_.runtime.Count("gateway.connection_moved");
+  ConnectionState state = dispatcher_.Export();
+  auto moved = std::make_unique<MovedConnection>(MovedConnection{.home = *home_,
+                                                                 .to = *destination_,
+                                                                 .consumed = consumed_,
+                                                                 .received = received_,
+                                                                 .call = call_,
+                                                                 .pace = pace_,
+                                                                 .shown_pace = queue_.shown_pace()});
+  dispatcher_.Leave(*moved);
+  context_.mobility->carry(LetGo(), std::move(state), std::move(moved));
+}
+
+std::unique_ptr<Stream> Session::LetGo() {
+  stream_->SetHandler(nullptr);
+  stream_->PauseInput(false);
+  return Detach(ConnectionTracker::End::kHandedOn);
+}
+
+// Libraries that name themselves need no whole pipelines, and some share a connection among all their callers.
+void Session::BeginPipeline() { orders().BeginPipeline(dispatcher_.client().library.empty()); }
 
 size_t Session::OnInput(const Bytes& input) {
   context_.now = context_.runtime.Now();
@@ -69,8 +148,7 @@ size_t Session::OnInput(const Bytes& input) {
     if (call_.OnInput(input.view().substr(received_ - consumed_), consumed_ == received_, owes_replies(),
                       context_.now)) {
       if (orders().outlet().kept_from()) orders().outlet().Release(stream_.get());
-      // Libraries that name themselves have no need of that, and some share a connection among all their callers.
-      orders().BeginPipeline(dispatcher_.client().library.empty());
+      BeginPipeline();
     }
     if (call_.streams()) orders().NoteStream();
     seen = {.overlaps = call_.streams() && owes_replies(), .ample = received - received_ >= ample_input_};
@@ -84,8 +162,9 @@ size_t Session::OnInput(const Bytes& input) {
   seen.reads = context_.reads - reads;
   seen.writes = context_.writes - writes;
   pace_.OnInput(seen, context_.now);
+  if (home_ && pace_.pipelines(context_.now)) context_.pipelined += seen.reads + seen.writes;
   using enum resp::AdmissionQueue::Stop;
-  const bool waits = paused_ && !closing_ && heir_ == nullptr && !OutputFull();
+  const bool waits = paused_ && !closing_ && heir_ == nullptr && !draining_since_ && !OutputFull();
   // In an overload every connection stalls, and so makes its sender's others wait at the quarantine check.
   const bool has_room = orders().has_room() && !dispatcher_.quarantine_check().waiting();
   queue_.OnConsumed(input.size(), consumed,
@@ -107,8 +186,9 @@ size_t Session::Consume(const Bytes& input) {
   const uint64_t received = before + input.size();
   queue_.Excuse(orders().outage_at());
   const bool behind_refusal = before < refused_end_ || (refusing_ && !orders().empty());
-  refusing_ = queue_.Overdue(input.size(), {!orders().empty(), dispatcher_.only_loads()}, orders().WaitAtNode()) > 0 ||
-              behind_refusal;
+  refusing_ =
+      queue_.Overdue(input.size(), {!orders().empty(), dispatcher_.is_bulk_load()}, orders().WaitAtNode()) > 0 ||
+      behind_refusal;
   dispatcher_.set_overdue(refusing_);
   if (refusing_) dispatcher_.bars().OnOverload(context_.now);
   paused_ = MustWait();
@@ -186,9 +266,10 @@ void Session::LookLater() {
 }
 
 void Session::ReleaseReplies() {
-  const bool goes_on = call_.GoesOn(
-      {dispatcher_.idle(), consumed_ == received_ || closing_, paused_ || dispatcher_.has_local_task()},
-      context_.options.deadline, context_.now, [this] { return context_.shared.socket_inspector->HasInput(*stream_); });
+  const bool goes_on = call_.GoesOn({dispatcher_.idle(), consumed_ == received_ || closing_,
+                                     (paused_ && !draining_since_) || dispatcher_.has_local_task()},
+                                    context_.options.deadline, context_.now,
+                                    [this] { return context_.shared.socket_inspector->HasInput(*stream_); });
   const bool only_slow =
       !dispatcher_.connection_tracker().listening() && call_.IsOnlySlow(orders().outage_at(), context_.now);
   if (goes_on && !only_slow && !input_ended_ && !dropping_ && orders().HasRoomToKeep())
@@ -241,7 +322,9 @@ bool Session::OutputFull() const {
   return output_.bytes() >= (may_queue ? context_.most_client_reply_bytes : kSmallBytes);
 }
 
-bool Session::HasRoom() const { return dropping_ || (!releasing() && !OutputFull() && dispatcher_.has_room()); }
+bool Session::HasRoom() const {
+  return dropping_ || (!releasing() && !draining_since_ && !OutputFull() && dispatcher_.has_room());
+}
 
 bool Session::ReadsAhead() const {
   const bool awaits_client = OutputFull() || (heir_ != nullptr && output_.bytes() > 0);
@@ -268,7 +351,7 @@ void Session::JudgeLoad() {
 // Without a stream, a client that does nothing but write still loses nothing by rounds while its nodes keep the beat.
 void Session::JoinOrLeaveRounds() {
   const Instant now = context_.now;
-  const bool patient = now < context_.streams_until && pace_.patient(now);
+  const bool patient = context_.streaming && pace_.patient(now);
   const bool only_writes =
       dispatcher_.writes_in_a_row() >= kWritesOfAWriter && now - context_.off_beat_at >= kStreamLingers;
   if (input_.bytes() > kSmallBytes || !(patient || only_writes)) {
@@ -321,16 +404,18 @@ void Session::Step(bool news) {
     context_.switchboard.LookAgain(id_);
   }
   closing_ |= dispatcher_.card().killed() || dispatcher_.client().quit;
+  if (destination_) PrepareMove();
   if (closing_) {
     // Input that reaches a closed socket makes the kernel throw away the replies that it still holds.
     if (idle() && !connection_tracker.AwaitsReset() &&
         ((input_ended_ && connection_tracker.settled()) || !dispatcher_.has_permit() || stream_->delivered()))
       Detach();
   } else if (releasing() && (dropping_ ? idle() : !owes_replies()) && dispatcher_.ReadyToLeave()) {
+    connection_tracker.ForgetIfRested({.answered = true, .consumed = true});
     ConnectionState state = dispatcher_.Export();
-    stream_->SetHandler(nullptr);
-    stream_->PauseInput(false);
-    (*heir_)(Detach(ConnectionTracker::End::kHandedOn), std::move(state));
+    (*heir_)(LetGo(), std::move(state));
+  } else if (destination_ && dispatcher_.idle() && (draining_since_ || consumed_ == received_) && CanMove()) {
+    Move();
   } else if (paused_ && HasRoom() && !MustWait()) {
     Resume();
   } else if (paused_) {

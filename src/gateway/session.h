@@ -14,7 +14,7 @@ class Session final : StreamHandler {
   using Heir = Callback<std::unique_ptr<Stream>, ConnectionState>;
 
   Session(Context& context, SessionId id, LinkPools& link_pools, LocalCommands& local, std::unique_ptr<Stream> stream,
-          const ConnectionState& state);
+          const ConnectionState& state, MovedConnection* moved);
   ~Session() override { Detach(); }
 
   RequestQueue& orders() { return dispatcher_.orders(); }
@@ -25,6 +25,11 @@ class Session final : StreamHandler {
   bool finished() const { return !stream_ && dispatcher_.idle(); }
   // `heir` gets the connection once it is idle, and must last until then.
   void Release(Heir& heir);
+  // These have it go to another thread, as soon as that is no more than a short pause to its client. The second does
+  // nothing unless the client pipelines.
+  void MoveTo(size_t thread);
+  void PackInto(size_t thread);
+  void GoHome();
 
   // Does whatever has become possible. `news` says that a link or the slot table has changed.
   void Step(bool news);
@@ -65,9 +70,16 @@ class Session final : StreamHandler {
   bool OutputFull() const;
   // Whether input is still taken in while commands are not.
   bool ReadsAhead() const;
+  void BeginPipeline();
   void JudgeLoad();
   void JoinOrLeaveRounds();
   void Resume();
+  bool CanMove();
+  // Begins or ends the pause in which the orders of a client that never rests are answered.
+  void PrepareMove();
+  void Move();
+  // Detaches a stream that goes on elsewhere.
+  std::unique_ptr<Stream> LetGo();
   std::unique_ptr<Stream> Detach(ConnectionTracker::End end = ConnectionTracker::End::kClosed);
 
   Context& context_;
@@ -78,6 +90,13 @@ class Session final : StreamHandler {
   resp::AdmissionQueue::Queue queue_{context_.door};
   Heir* heir_ = nullptr;
   bool may_leave_ = false;
+
+  std::optional<size_t> home_;  // None if it can't change threads.
+  bool guest_ = false;
+  std::optional<size_t> destination_;
+  std::optional<Instant> draining_since_;  // While it takes no commands, in order to move. Each reply renews it.
+  uint64_t replies_in_drain_ = 0;
+  Instant drain_after_;
 
   bool paused_ = false;
   bool yields_ = false;        // It takes no command until the loop's next turn.

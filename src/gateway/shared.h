@@ -14,6 +14,7 @@
 #include "gateway/quarantine/crash_search.h"
 #include "gateway/quarantine/sender_quarantine.h"
 #include "gateway/quarantine/socket_inspector.h"
+#include "gateway/thread_packer.h"
 #include "resp/commands/keyless.h"
 
 namespace tercet::gateway {
@@ -44,6 +45,7 @@ struct Shared {
   Positions& positions = *kept_positions;
   Cursors cursors{id};
   NodeAddresses node_addresses;
+  ThreadLoads thread_loads;
   std::shared_ptr<SenderQuarantine> fences =
       std::make_shared<SenderQuarantine>();  // These two are set before any thread starts.
   std::shared_ptr<SocketInspector> socket_inspector = std::make_shared<SocketInspector>();

@@ -40,6 +40,7 @@ class KernelInspector final : public gateway::SocketInspector {
     epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, Connection::SocketOf(stream), &event);
     event.events = EPOLLRDHUP;
     epoll_ctl(shown_.get(), EPOLL_CTL_ADD, Connection::SocketOf(stream), &event);
+    if (const std::lock_guard lock(mutex_); !in_transit_.empty()) in_transit_.erase(client);
     // A socket that fails is closed, and so leaves the sets, before its handler hears of that.
     Connection::BeforeFailure(stream, [this, client] {
       const std::lock_guard lock(mutex_);
@@ -47,6 +48,15 @@ class KernelInspector final : public gateway::SocketInspector {
       if (failed_.insert(client).second) eventfd_write(noted_.get(), 1);
     });
     return {this, [this, &stream, client](void*) { Unwatch(stream, client); }};
+  }
+
+  std::shared_ptr<void> WatchInTransit(const Stream& stream, uint64_t client) override {
+    const std::lock_guard lock(mutex_);
+    in_transit_.insert(client);
+    return {this, [this, client, socket = Connection::SocketOf(stream)](void*) {
+              const std::lock_guard again(mutex_);
+              if (in_transit_.erase(client) > 0) Forget(socket, client);
+            }};
   }
 
   bool HasHungUp(uint64_t client) override {
@@ -112,9 +122,14 @@ class KernelInspector final : public gateway::SocketInspector {
 
   void Unwatch(const Stream& stream, uint64_t client) {
     Connection::BeforeFailure(stream, nullptr);
-    epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, Connection::SocketOf(stream), nullptr);
-    epoll_ctl(shown_.get(), EPOLL_CTL_DEL, Connection::SocketOf(stream), nullptr);
     const std::lock_guard lock(mutex_);
+    if (!in_transit_.contains(client)) Forget(Connection::SocketOf(stream), client);
+  }
+
+  // Requires: the mutex is held.
+  void Forget(int socket, uint64_t client) {
+    epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, socket, nullptr);
+    epoll_ctl(shown_.get(), EPOLL_CTL_DEL, socket, nullptr);
     if (eventfd_t one = 0; failed_.erase(client) > 0) eventfd_read(noted_.get(), &one);
     if (const auto noted = number_of_.extract(client)) numbers_.erase(noted.mapped());
     any_ = !numbers_.empty();
@@ -128,6 +143,7 @@ class KernelInspector final : public gateway::SocketInspector {
   std::map<uint64_t, uint64_t> number_of_;  // By client.
   std::set<uint64_t> numbers_;
   std::set<uint64_t> failed_;
+  std::set<uint64_t> in_transit_;
   std::vector<uint64_t> overlooked_;
   uint64_t latest_ = 0;
   std::atomic<bool> any_ = false;

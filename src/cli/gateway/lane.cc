@@ -1,5 +1,6 @@
 #include "cli/gateway/lane.h"
 
+#include "base/check.h"
 #include "posix/connection.h"
 #include "posix/log_sink.h"
 #include "posix/tcp_network.h"
@@ -17,7 +18,7 @@ bool IsFromThisMachine(const Address& remote) {
 
 }  // namespace
 
-Lane::Lane(std::unique_ptr<PosixRuntime> runtime, const gateway::Options& options,
+Lane::Lane(size_t number, std::unique_ptr<PosixRuntime> runtime, const gateway::Options& options,
            std::shared_ptr<gateway::Shared> shared, Hooks hooks)
     : runtime_(std::move(runtime)),
       hooks_(std::move(hooks)),
@@ -28,6 +29,16 @@ Lane::Lane(std::unique_ptr<PosixRuntime> runtime, const gateway::Options& option
                                         .open_clients = [shared] { return shared->connections.load(); }})),
       connection_drain_(*runtime_, shared->fences) {
   runtime_->sockets().LimitReads([this] { return gateway_.input_room(); });
+  if (options.threads == 1) return;
+  auto carry = [this](auto stream, gateway::ConnectionState state, std::unique_ptr<gateway::MovedConnection> moved) {
+    std::optional<posix::LooseSocket> socket = Connection::Loosen(std::move(stream));
+    TERCET_CHECK(socket.has_value());
+    hooks_.pass_on({.socket = std::move(*socket), .state = std::move(state), .moved = std::move(moved)});
+  };
+  gateway_.EnableMoves({.thread = number,
+                        .busy_time = [this] { return runtime_->sockets().LoopBusyTime(); },
+                        .movable = Connection::CanLoosen,
+                        .carry = carry});
 }
 
 Result<> Lane::Start() {
@@ -59,6 +70,7 @@ void Lane::Sweep(Orders orders, Callback<Census> done) {
 
 void Lane::Enter(Client client) {
   std::unique_ptr<Stream> stream = runtime_->sockets().Adopt(std::move(client.socket), client.tls);
+  if (client.moved) return gateway_.Adopt(std::move(stream), *client.state, *client.moved);
   client.state ? gateway_.Adopt(std::move(stream), *client.state) : door_->Enter(std::move(stream));
 }
 

@@ -6,6 +6,7 @@
 
 #include "cli/gateway/connection_drain.h"
 #include "gateway/gateway.h"
+#include "gateway/moved_connection.h"
 #include "posix/loose_socket.h"
 #include "posix/posix_runtime.h"
 #include "web/front_door.h"
@@ -21,11 +22,13 @@ class Lane {
     posix::LooseSocket socket;
     std::optional<gateway::ConnectionState> state;  // None if it has yet to send a command.
     bool tls = false;
+    // If it comes from another lane. It follows the socket, so as to be destroyed first.
+    std::unique_ptr<gateway::MovedConnection> moved;
   };
   struct Hooks {
     Function<Address(const Stream&)> dialled;  // The address at which the gateway poses as a cluster.
     Function<HttpResponse(std::string_view path)> page;
-    Callback<Client> pass_on;
+    Callback<Client> pass_on;  // To another lane, or the successor.
   };
   // What to do with connections as they become quiet.
   struct Orders {
@@ -42,8 +45,8 @@ class Lane {
     size_t to_pass_on = 0;
   };
 
-  Lane(std::unique_ptr<PosixRuntime> runtime, const gateway::Options& options, std::shared_ptr<gateway::Shared> shared,
-       Hooks hooks);
+  Lane(size_t number, std::unique_ptr<PosixRuntime> runtime, const gateway::Options& options,
+       std::shared_ptr<gateway::Shared> shared, Hooks hooks);
   ~Lane();
 
   // Starts the thread.

@@ -121,7 +121,8 @@ class Process {
                             runtime_.Submit([this, client = std::move(client)]() mutable { Place(std::move(client)); });
                           }};
     return PosixRuntime::Create(options_.runtime).and_then([&](std::unique_ptr<PosixRuntime> runtime) {
-      seats_.push_back({std::make_unique<Lane>(std::move(runtime), options_.gateway, shared_, std::move(hooks))});
+      seats_.push_back(
+          {std::make_unique<Lane>(seats_.size(), std::move(runtime), options_.gateway, shared_, std::move(hooks))});
       return seats_.back().lane->Start();
     });
   }
@@ -203,9 +204,13 @@ class Process {
   // A client that comes from the predecessor may have to go straight on to the successor.
   void Place(Lane::Client client) {
     ++moves_;
-    if (successor_ && successor_->open()) return successor_->Give(std::move(client));
-    siblings_.OnArrival();
-    seats_[next_seat_++ % seats_.size()].lane->Admit(std::move(client));
+    if (successor_ && successor_->open()) {
+      client.moved.reset();
+      return successor_->Give(std::move(client));
+    }
+    if (!client.moved) siblings_.OnArrival();
+    Lane& lane = *seats_[client.moved ? client.moved->to : next_seat_++ % seats_.size()].lane;
+    lane.Admit(std::move(client));
   }
 
   Callback<Lane::Client> Placer() {

@@ -18,6 +18,9 @@ class SocketInspector {
 
   // The next three cover the connection for as long as the result lives, which must not be longer than the stream.
   virtual std::shared_ptr<void> Watch(const Stream& /*stream*/, uint64_t /*client*/) { return nullptr; }
+  // For a connection that changes threads. It stays covered until it is watched again, or else the result is destroyed,
+  // which must be before its socket closes.
+  virtual std::shared_ptr<void> WatchInTransit(const Stream& /*stream*/, uint64_t /*client*/) { return nullptr; }
   // Whether the client has closed or lost its connection, though its thread may not have noticed.
   virtual bool HasHungUp(uint64_t /*client*/) { return false; }
   // Hang-ups are numbered from 1. Zero if none is still watched.

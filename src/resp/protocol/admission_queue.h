@@ -69,6 +69,9 @@ class AdmissionQueue {
     // Whether to go on reading while commands wait. In a socket, or behind it, nobody can tell how long they have.
     bool ReadsAhead() const;
     void Clear();
+    // How far the client has shown a pace of its own, for one that goes on at another queue.
+    uint32_t shown_pace() const { return small_inputs_; }
+    void set_shown_pace(uint32_t shown) { small_inputs_ = shown; }
 
    private:
     struct Arrival {

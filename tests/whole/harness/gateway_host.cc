@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "gateway/moved_connection.h"
 #include "sim/socket.h"
 
 namespace tercet::whole {
@@ -63,7 +64,23 @@ void GatewayHost::StartThreads() {
   if (before) shared_->fences = before->fences;
   for (size_t i = 0; i < options_.threads; ++i) {
     threads_.push_back(std::make_unique<gateway::Gateway>(runtime_, options, shared_));
+    if (options_.threads > 1) threads_.back()->EnableMoves(MobilityOf(i));
   }
+}
+
+gateway::Mobility GatewayHost::MobilityOf(size_t number) {
+  auto busy_time = [this, busy = Duration(), at = runtime_.Now()]() mutable {
+    const Duration passed = runtime_.Now() - std::exchange(at, runtime_.Now());
+    return busy += std::chrono::duration_cast<Duration>(thread_load * passed);
+  };
+  auto carry = [this](std::unique_ptr<Stream> stream, gateway::ConnectionState state,
+                      std::unique_ptr<gateway::MovedConnection> moved) {
+    runtime_.After(100us, [this, stream = std::move(stream), state, moved = std::move(moved)]() mutable {
+      gateway::Gateway& to = thread(moved->to);
+      moved->shared == shared_ ? to.Adopt(std::move(stream), state, *moved) : to.Adopt(std::move(stream), state);
+    });
+  };
+  return {.thread = number, .busy_time = busy_time, .movable = [](const Stream&) { return true; }, .carry = carry};
 }
 
 void GatewayHost::Restart() {

@@ -29,10 +29,12 @@ class GatewayHost {
   void Restart();
 
   bool from_afar = false;  // New connections count as those of another machine.
+  double thread_load = 0;  // The share of the time in which each thread claims to have work.
 
  private:
   std::vector<Address> PresentAddresses() const;
   void StartThreads();
+  gateway::Mobility MobilityOf(size_t number);
 
   Cluster& cluster_;
   sim::Host& host_;

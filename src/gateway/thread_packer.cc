@@ -1,0 +1,52 @@
+#include "gateway/thread_packer.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tercet::gateway {
+namespace {
+
+// Two samples in a row must show it, since a single one may be only the wake of a stall.
+constexpr double kFull = 0.95;
+// Loads shrink when they are put together, so this leaves more slack than it seems to.
+constexpr double kMostPackedLoad = 0.75;
+// From a quarter of its memory on, a thread begins to give its clients shallower pipelines.
+constexpr double kWeightOfMemory = 4;
+constexpr double kLeastRequestsPerSecond = 500;
+constexpr Duration kAveragedOver = 250ms;
+// The averages need this long to show a load that has just begun, and the next to show one that was just packed.
+constexpr Duration kSteadyFor = 1s;
+constexpr Duration kBetweenPackings = 400ms;
+constexpr Duration kSpreadFor = 2s;
+
+}  // namespace
+
+ThreadPacker::Verdict ThreadPacker::Observe(const Sample& sample) {
+  using Seconds = std::chrono::duration<double>;
+  const Sample last = std::exchange(last_, sample);
+  const Instant now = sample.now;
+  const Seconds span = now - last.now;
+  const double load = std::max((sample.busy_time - last.busy_time) / span, kWeightOfMemory * sample.memory_used);
+  const double weight = std::min(1.0, span / kAveragedOver);
+  load_ += weight * (load - load_);
+  requests_per_second_ +=
+      weight * (static_cast<double>(sample.pipelined - last.pipelined) / span.count() - requests_per_second_);
+  loads_.of_thread[thread_].store(load_, std::memory_order_relaxed);
+  if (requests_per_second_ < kLeastRequestsPerSecond) quiet_at_ = now;
+
+  if (std::exchange(was_full_, load >= kFull) && was_full_ && sample.has_guests) {
+    loads_.pack_after = now + kSpreadFor;
+    return {Verdict::Kind::kSendGuestsHome};
+  }
+  Instant pack_after = loads_.pack_after;
+  if (now < pack_after || now - quiet_at_ < kSteadyFor) return {};
+  for (size_t other = 0; other < thread_; ++other) {
+    if (loads_.of_thread[other].load(std::memory_order_relaxed) + std::max(load_, load) > kMostPackedLoad) continue;
+    if (!loads_.pack_after.compare_exchange_strong(pack_after, now + kBetweenPackings)) break;
+    quiet_at_ = now;
+    return {Verdict::Kind::kPack, other};
+  }
+  return {};
+}
+
+}  // namespace tercet::gateway
