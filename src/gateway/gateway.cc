@@ -197,7 +197,7 @@ class Gateway::Impl final : Switchboard {
 
   ThreadPacker::Sample SampleLoad() {
     return {.now = context_.runtime.Now(),
-            .busy_time = context_.mobility->busy_time(),
+            .times = context_.mobility->times(),
             .pipelined = context_.pipelined,
             .memory_used = context_.MemoryUsed(),
             .has_guests = context_.guests > 0};

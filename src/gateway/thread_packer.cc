@@ -6,8 +6,11 @@
 namespace tercet::gateway {
 namespace {
 
-// Two samples in a row must show it, since a single one may be only the wake of a stall.
 constexpr double kFull = 0.95;
+constexpr Duration kFullFor = 20ms;
+// A thread that is kept from its core is full too, but mostly only for a moment, which more threads would not shorten.
+constexpr double kLeastRunning = 0.75;
+constexpr Duration kStarvedFor = 150ms;
 // Loads shrink when they are put together, so this leaves more slack than it seems to.
 constexpr double kMostPackedLoad = 0.75;
 // From a quarter of its memory on, a thread begins to give its clients shallower pipelines.
@@ -26,7 +29,7 @@ ThreadPacker::Verdict ThreadPacker::Observe(const Sample& sample) {
   const Sample last = std::exchange(last_, sample);
   const Instant now = sample.now;
   const Seconds span = now - last.now;
-  const double load = std::max((sample.busy_time - last.busy_time) / span, kWeightOfMemory * sample.memory_used);
+  const double load = std::max((sample.times.busy - last.times.busy) / span, kWeightOfMemory * sample.memory_used);
   const double weight = std::min(1.0, span / kAveragedOver);
   load_ += weight * (load - load_);
   requests_per_second_ +=
@@ -34,7 +37,9 @@ ThreadPacker::Verdict ThreadPacker::Observe(const Sample& sample) {
   loads_.of_thread[thread_].store(load_, std::memory_order_relaxed);
   if (requests_per_second_ < kLeastRequestsPerSecond) quiet_at_ = now;
 
-  if (std::exchange(was_full_, load >= kFull) && was_full_ && sample.has_guests) {
+  if (load < kFull) rested_at_ = now;
+  if (load < kFull || (sample.times.running - last.times.running) / span < kLeastRunning) paused_at_ = now;
+  if (sample.has_guests && (now - paused_at_ >= kFullFor || now - rested_at_ >= kStarvedFor)) {
     loads_.pack_after = now + kSpreadFor;
     return {Verdict::Kind::kSendGuestsHome};
   }

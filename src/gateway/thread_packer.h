@@ -25,10 +25,15 @@ class ThreadPacker {
  public:
   static constexpr Duration kSampleEvery = 10ms;
 
+  // Since the thread's start.
+  struct Times {
+    Duration busy{};     // It had work.
+    Duration running{};  // It had a core too.
+  };
   struct Sample {
     Instant now;
-    Duration busy_time{};    // These two count from the thread's start.
-    uint64_t pipelined = 0;  // The requests of connections that could be packed.
+    Times times;
+    uint64_t pipelined = 0;  // The requests of connections that could be packed, since the start.
     double memory_used = 0;  // As a share of the thread's.
     bool has_guests = false;
   };
@@ -40,7 +45,7 @@ class ThreadPacker {
   };
 
   ThreadPacker(ThreadLoads& loads, size_t thread, const Sample& first)
-      : loads_(loads), thread_(thread), last_(first), quiet_at_(first.now) {}
+      : loads_(loads), thread_(thread), last_(first), rested_at_(first.now), paused_at_(first.now), quiet_at_(first.now) {}
 
   bool wants_sample(Instant now) const { return now - last_.now >= kSampleEvery; }
   // Requires: it wants the sample.
@@ -50,7 +55,8 @@ class ThreadPacker {
   ThreadLoads& loads_;
   const size_t thread_;
   Sample last_;
-  bool was_full_ = false;
+  Instant rested_at_;  // The end of the last sample in which it was not full,
+  Instant paused_at_;  // or was kept from its core.
   double load_ = 0;  // These two are moving averages.
   double requests_per_second_ = 0;
   Instant quiet_at_;  // It last had too few requests to be worth packing.

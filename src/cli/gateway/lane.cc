@@ -35,8 +35,10 @@ Lane::Lane(size_t number, std::unique_ptr<PosixRuntime> runtime, const gateway::
     TERCET_CHECK(socket.has_value());
     hooks_.pass_on({.socket = std::move(*socket), .state = std::move(state), .moved = std::move(moved)});
   };
+  auto times = [this] {
+ return gateway::ThreadPacker::Times{runtime_->sockets().LoopBusyTime(), runtime_->LoopCpuTime()}; };
   gateway_.EnableMoves({.thread = number,
-                        .busy_time = [this] { return runtime_->sockets().LoopBusyTime(); },
+                        .times = times,
                         .movable = Connection::CanLoosen,
                         .carry = carry});
 }

@@ -69,9 +69,10 @@ void GatewayHost::StartThreads() {
 }
 
 gateway::Mobility GatewayHost::MobilityOf(size_t number) {
-  auto busy_time = [this, busy = Duration(), at = runtime_.Now()]() mutable {
+  auto times = [this, busy = Duration(), at = runtime_.Now()]() mutable {
     const Duration passed = runtime_.Now() - std::exchange(at, runtime_.Now());
-    return busy += std::chrono::duration_cast<Duration>(thread_load * passed);
+    busy += std::chrono::duration_cast<Duration>(thread_load * passed);
+ return gateway::ThreadPacker::Times{busy, busy};
   };
   auto carry = [this](std::unique_ptr<Stream> stream, gateway::ConnectionState state,
                       std::unique_ptr<gateway::MovedConnection> moved) {
@@ -80,7 +81,7 @@ gateway::Mobility GatewayHost::MobilityOf(size_t number) {
       moved->shared == shared_ ? to.Adopt(std::move(stream), state, *moved) : to.Adopt(std::move(stream), state);
     });
   };
-  return {.thread = number, .busy_time = busy_time, .movable = [](const Stream&) { return true; }, .carry = carry};
+  return {.thread = number, .times = times, .movable = [](const Stream&) { return true; }, .carry = carry};
 }
 
 void GatewayHost::Restart() {
