@@ -12,7 +12,7 @@ struct MovedConnection;
 
 // What a thread needs to give connections to the gateway's other threads.
 struct Mobility {
-  size_t thread = 0;               // Its own number.
+  size_t thread = 0;  // Its own number.
   Function<ThreadPacker::Times()> times;
   Function<bool(const Stream&)> movable;
   // The thread that `MovedConnection::to` names is to adopt it. The stream has no handler.

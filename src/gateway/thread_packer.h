@@ -45,7 +45,12 @@ class ThreadPacker {
   };
 
   ThreadPacker(ThreadLoads& loads, size_t thread, const Sample& first)
-      : loads_(loads), thread_(thread), last_(first), rested_at_(first.now), paused_at_(first.now), quiet_at_(first.now) {}
+      : loads_(loads),
+        thread_(thread),
+        last_(first),
+        rested_at_(first.now),
+        paused_at_(first.now),
+        quiet_at_(first.now) {}
 
   bool wants_sample(Instant now) const { return now - last_.now >= kSampleEvery; }
   // Requires: it wants the sample.
@@ -57,7 +62,7 @@ class ThreadPacker {
   Sample last_;
   Instant rested_at_;  // The end of the last sample in which it was not full,
   Instant paused_at_;  // or was kept from its core.
-  double load_ = 0;  // These two are moving averages.
+  double load_ = 0;    // These two are moving averages.
   double requests_per_second_ = 0;
   Instant quiet_at_;  // It last had too few requests to be worth packing.
 };

@@ -36,11 +36,9 @@ Lane::Lane(size_t number, std::unique_ptr<PosixRuntime> runtime, const gateway::
     hooks_.pass_on({.socket = std::move(*socket), .state = std::move(state), .moved = std::move(moved)});
   };
   auto times = [this] {
- return gateway::ThreadPacker::Times{runtime_->sockets().LoopBusyTime(), runtime_->LoopCpuTime()}; };
-  gateway_.EnableMoves({.thread = number,
-                        .times = times,
-                        .movable = Connection::CanLoosen,
-                        .carry = carry});
+    return gateway::ThreadPacker::Times{runtime_->sockets().LoopBusyTime(), runtime_->LoopCpuTime()};
+  };
+  gateway_.EnableMoves({.thread = number, .times = times, .movable = Connection::CanLoosen, .carry = carry});
 }
 
 Result<> Lane::Start() {

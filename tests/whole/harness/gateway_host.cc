@@ -72,7 +72,7 @@ gateway::Mobility GatewayHost::MobilityOf(size_t number) {
   auto times = [this, busy = Duration(), at = runtime_.Now()]() mutable {
     const Duration passed = runtime_.Now() - std::exchange(at, runtime_.Now());
     busy += std::chrono::duration_cast<Duration>(thread_load * passed);
- return gateway::ThreadPacker::Times{busy, busy};
+    return gateway::ThreadPacker::Times{busy, busy};
   };
   auto carry = [this](std::unique_ptr<Stream> stream, gateway::ConnectionState state,
                       std::unique_ptr<gateway::MovedConnection> moved) {
