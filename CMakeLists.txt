@@ -8,6 +8,7 @@ set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 
 option(TERCET_TESTS "Build the tests" ON)
 set(TERCET_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined or thread")
+set(TERCET_PROFILE "" CACHE STRING "The two builds of `make package`: generate, and after a training run, use")
 
 include(cmake/toolchain.cmake)
 include(cmake/parts.cmake)

@@ -6,12 +6,17 @@
 # make golden   writes the golden files again, after a change of format that is meant
 # make fuzz     fuzzes the parsers
 # make models   checks the Spin models, in about half an hour
-# make package  builds a Debian package in build/release
+# make package  builds a Debian package in build/package, optimized by the profile of a short run
 
 JOBS ?= $(shell scripts/jobs.sh)
 INSTALL ?= scripts/install-packages.sh
 BUILD := build/release
 TERCET := $(BUILD)/tercet
+RELEASE_FLAGS := -DCMAKE_BUILD_TYPE=Release -DCMAKE_CXX_FLAGS_RELEASE="-O2 -g1"
+
+PACKAGE := build/package
+# The first of the ten ports of the cluster on which `make package` trains the compiler.
+TRAINING_PORT ?= 7480
 
 # The cluster of `make run`.
 DIR ?= build/demo
@@ -32,8 +37,7 @@ all: configure
 
 configure:
 	@$(INSTALL) build
-	@test -f $(BUILD)/build.ninja || cmake -S . -B $(BUILD) -G Ninja -DCMAKE_BUILD_TYPE=Release \
-	  -DCMAKE_CXX_FLAGS_RELEASE="-O2 -g1"
+	@test -f $(BUILD)/build.ninja || cmake -S . -B $(BUILD) -G Ninja $(RELEASE_FLAGS)
 
 run: all
 	@$(INSTALL) run
@@ -81,9 +85,17 @@ models:
 	@$(INSTALL) models
 	models/check
 
-package: all
-	@$(INSTALL) package
-	cd $(BUILD) && cpack
+# The second run checks the program that ships.
+package:
+	@$(INSTALL) build run package
+	cmake -S . -B $(PACKAGE) -G Ninja $(RELEASE_FLAGS) -DTERCET_TESTS=OFF -DTERCET_PROFILE=generate
+	cmake --build $(PACKAGE) --parallel $(JOBS) --target tercet
+	find $(PACKAGE) -name '*.gcda' -delete
+	packaging/train.sh $(PACKAGE)/tercet $(PACKAGE)/training $(TRAINING_PORT)
+	cmake -B $(PACKAGE) -DTERCET_PROFILE=use
+	cmake --build $(PACKAGE) --parallel $(JOBS) --target tercet
+	packaging/train.sh $(PACKAGE)/tercet $(PACKAGE)/training $(TRAINING_PORT)
+	cd $(PACKAGE) && cpack
 
 clean:
 	test ! -f $(DIR)/cluster.json || $(TERCET) local down --dir $(DIR)

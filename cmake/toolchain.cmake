@@ -4,6 +4,22 @@ add_compile_options(-march=x86-64-v2 -Wall -Wextra -Werror -Wno-missing-field-in
                     $<$<CXX_COMPILER_ID:GNU>:-Wno-subobject-linkage>)
 add_compile_definitions(TOML_HEADER_ONLY=1)
 
+# Both builds must be made in one folder, where the profile lies beside the objects.
+if(TERCET_PROFILE STREQUAL "generate")
+  add_compile_options(-fprofile-generate)
+  add_link_options(-fprofile-generate)
+elseif(TERCET_PROFILE STREQUAL "use")
+  # Threads race for the counters. What the training never ran, such as a restore, is still compiled for speed.
+  add_compile_options(-fprofile-use -fprofile-correction -fprofile-partial-training -Wno-missing-profile -flto=auto)
+  add_link_options(-flto=auto)
+elseif(TERCET_PROFILE)
+  message(FATAL_ERROR "TERCET_PROFILE is generate, use or empty")
+endif()
+# The plain build judges the code. Here the optimizer's guesses, and so its warnings, change with each training run.
+if(TERCET_PROFILE)
+  add_compile_options(-Wno-error)
+endif()
+
 find_package(Threads REQUIRED)
 find_package(Boost 1.81 REQUIRED)
 
