@@ -24,6 +24,9 @@ tercet_unit(gateway gateway "${gateway}" "StartLimitIntervalSec=0"
 StateDirectory=tercet/gateway-%i\nStateDirectoryMode=0700
 RuntimeDirectory=tercet/gateway-%i\nRuntimeDirectoryPreserve=yes")
 
+install(FILES tercet-nodes.target DESTINATION lib/systemd/system)
+install(PROGRAMS generator.sh DESTINATION lib/systemd/system-generators RENAME tercet-generator)
+
 install(TARGETS tercet)
 install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME tercet.conf)
 install(FILES tercet.toml gateway.toml alerts.yml dashboard.json DESTINATION share/tercet)

@@ -11,6 +11,7 @@
 #include "cli/commands.h"
 #include "cli/flags/exposure.h"
 #include "cli/flags/keyring_flags.h"
+#include "cli/flags/machine_nodes.h"
 #include "cli/flags/memory_fit.h"
 #include "cli/flags/s3_flags.h"
 #include "cli/flags/server_flags.h"
@@ -36,6 +37,7 @@ struct NodeFlags {
   S3Options s3;
   std::string advertise;
   std::optional<uint64_t> memory;
+  MachineNodes machine_nodes;
   bool allow_volatile_data = false;
 };
 
@@ -116,7 +118,9 @@ Result<> RunNode(NodeFlags flags) {
   if (auto durable = CheckStorage(flags); !durable) return durable;
   if (auto sound = CheckS3Flags(flags.s3); !sound) return sound;
   if (auto found = FindHost(flags.node); !found) return found;
-  const auto fit = FitToMemory(flags.node.settings, flags.node.role, FindMemoryFacts(flags.memory));
+  const auto fit = SharersOfMemory(flags.machine_nodes, flags.node.role, flags.memory).and_then([&](uint64_t sharers) {
+    return FitToMemory(flags.node.settings, flags.node.role, FindMemoryFacts(flags.memory, sharers));
+  });
   if (!fit) return Fail(fit.error());
   const auto advertise = AdvertisedAddress(flags.node.listen, flags.advertise, flags.node.controllers);
   if (!advertise) return Fail(advertise.error());
@@ -226,6 +230,9 @@ Command NodeCommand() {
                   {"--memory", NodeMemory(flags->memory),
                    "The most memory that it may use, from which it sizes its memtables and caches. 4GiB suits heavy "
                    "writes. Default: its control group's limit, if it is alone there. Else the settings below hold."},
+                  {"--machine-nodes", MachineNodeList(flags->machine_nodes),
+                   "All the nodes that run on this machine, such as write=3,backup=1. They then divide --memory "
+                   "evenly."},
                   {"--name", Text(node.name, "NAME"),
                    "Names an empty data folder, which then keeps that name. Default: the role and the address."},
                   {"--machine", Text(node.machine, "NAME"),

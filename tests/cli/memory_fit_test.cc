@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "cli/flags/machine_nodes.h"
+
 namespace tercet::cli::memory_fit_test {
 namespace {
 
@@ -75,6 +77,20 @@ TEST(MemoryFit, TheOperatorsValueStandsAndIsWarnedOf) {
   EXPECT_EQ(settings.cache_bytes, 8 * kMiB);
   EXPECT_LT(Fitted(Role::kWrite, {.given = 4 * kGiB}, {.cache_bytes = kGiB, .named = {"cache_bytes"}}).memtable_bytes,
             1200 * kMiB);
+}
+
+TEST(MemoryFit, TheNodesOfAMachineDivideItsFigure) {
+  MachineNodes nodes;
+  for (const char* wrong : {"", "3", "write", "write=", "write=100", "write=1,", "write=1,write=2", "gateway=1"})
+    EXPECT_FALSE(MachineNodeList(nodes).take(wrong)) << wrong;
+  ASSERT_TRUE(MachineNodeList(nodes).take("write=3, backup=1,merge=0"));
+  EXPECT_EQ(*SharersOfMemory(nodes, Role::kBackup, kGiB), 4U);
+  EXPECT_FALSE(SharersOfMemory(nodes, Role::kMerge, kGiB));
+  EXPECT_FALSE(SharersOfMemory(nodes, Role::kWrite, std::nullopt));
+
+  EXPECT_EQ(Fitted(Role::kBackup, {.given = 8 * kGiB, .group_limit = 2 * kGiB, .sharers = 4}).memtable_bytes,
+            Fitted(Role::kBackup, {.given = 2 * kGiB}).memtable_bytes);
+  EXPECT_THAT(Refusal({.given = kGiB, .sharers = 8}), HasSubstr("128 MiB for each of 8 nodes, but a node needs 256"));
 }
 
 TEST(MemoryFit, AFigureThatCanNotWorkIsRefused) {

@@ -65,8 +65,26 @@ def test_systemd_accepts_the_units(prefix):
     shutil.copytree("/usr/lib/systemd/system", root / "usr/lib/systemd/system", symlinks=True, dirs_exist_ok=True,
                     ignore=lambda _, names: [name for name in names if not name.endswith((".target", ".slice"))])
     units = [unit.name.replace("@", "@6380") for unit in usr.glob("lib/systemd/system/tercet-*")]
-    assert len(units) == 5
+    assert len(units) == 6
     assert run("systemd-analyze", "verify", f"--root={root}", *units) == ""
+
+
+def test_one_line_of_the_settings_starts_several_nodes(prefix, tmp_path):
+    usr = prefix[1]
+    example = (usr / "share/tercet/tercet.toml").read_text()
+
+    def wanted(settings):
+        folder = Path(tempfile.mkdtemp(dir=tmp_path))
+        (folder / "tercet.toml").write_text(settings)
+        run(usr / "lib/systemd/system-generators/tercet-generator", folder,
+            env={"PATH": "/usr/bin", "TERCET_SETTINGS": folder / "tercet.toml"})
+        return {link.name: link.resolve(strict=True).name for link in folder.glob("tercet-nodes.target.wants/*")}
+
+    assert wanted(example) == {}
+    assert wanted(example.replace("# machine_nodes", "machine_nodes")) == {
+        f"tercet-{role}@{port}.service": f"tercet-{role}@.service"
+        for role, port in [("write", 6380), ("write", 6381), ("write", 6382), ("merge", 6480), ("backup", 6580)]}
+    assert list(wanted("machine-nodes='write=0, backup = 1'  # write=2\r\n")) == ["tercet-backup@6580.service"]
 
 
 @pytest.mark.parametrize("role", ["write", "merge", "backup", "control"])

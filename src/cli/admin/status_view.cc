@@ -199,6 +199,7 @@ std::string Overview(const Json& status, size_t most) {
   });
   text += Line("Version", Versions(status));
   text += Line("Bottleneck", Word(status.at("bottleneck")));
+  text += Lines("Sizing", status.value("sizing", Json::object()).value("advice", Json::array()), most, Word);
   text += Lines("Copying", status.at("copies"), most, [](const Json& copy) {
     const Json& left = copy.at("seconds_left");
     return fmt::format("to {}: {:.0f}% done, {} in {} shards to go, at {}/s{}", Word(copy.at("node")),

@@ -79,25 +79,35 @@ std::string BudgetsText(const Settings& settings, Role role) {
   return role == Role::kMerge ? cache : cache + " and memtable_bytes is " + SizeText(settings.memtable_bytes);
 }
 
-Result<> CheckGiven(uint64_t given, const MemoryFacts& facts) {
-  const auto too_much = [given](std::string_view what, uint64_t bytes) {
-    return Fail(Code::kUsage, fmt::format("--memory is {}, but {} {}, so the node would be killed under load; lower it",
-                                          SizeText(given), what, SizeText(bytes)));
+std::string GivenText(const MemoryFacts& facts) {
+  const std::string whole = "--memory is " + SizeText(*facts.given);
+  if (facts.sharers == 1) return whole;
+  return fmt::format("{}, or {} for each of {} nodes", whole, SizeText(*facts.given / facts.sharers), facts.sharers);
+}
+
+// The control group may be the node's own, so it need hold only the node's share.
+Result<> CheckGiven(const MemoryFacts& facts) {
+  const auto refuse = [&facts](std::string_view fact, uint64_t bytes, std::string_view cure) {
+    return Fail(Code::kUsage, fmt::format("{}, but {} {}; {}", GivenText(facts), fact, SizeText(bytes), cure));
   };
-  if (given > facts.machine_bytes) return too_much("this machine has only", facts.machine_bytes);
-  if (given > facts.group_limit.value_or(given)) return too_much("its control group allows only", *facts.group_limit);
+  constexpr std::string_view kLower = "lower it, or the node may be killed under load";
+  const uint64_t share = *facts.given / facts.sharers;
+  if (*facts.given > facts.machine_bytes) return refuse("this machine has only", facts.machine_bytes, kLower);
+  if (share > facts.group_limit.value_or(share))
+    return refuse("its control group allows only", *facts.group_limit, kLower);
+  if (share < kLeastNodeMemory) return refuse("a node needs", kLeastNodeMemory, "raise it, or run fewer nodes");
   return {};
 }
 
 }  // namespace
 
 Result<MemoryFit> FitToMemory(Settings& settings, Role role, const MemoryFacts& facts) {
-  if (auto sound = facts.given ? CheckGiven(*facts.given, facts) : Result<>(); !sound) return Fail(sound.error());
+  if (auto sound = facts.given ? CheckGiven(facts) : Result<>(); !sound) return Fail(sound.error());
   // The first version of control groups shows the lack of a limit as a huge one.
   const bool is_limited = facts.group_limit.value_or(UINT64_MAX) < facts.machine_bytes;
   if (!facts.given && !is_limited) return MemoryFit();
 
-  const uint64_t figure = facts.given ? *facts.given : *facts.group_limit;
+  const uint64_t figure = facts.given ? *facts.given / facts.sharers : *facts.group_limit;
   const bool is_own = facts.given || facts.alone_in_group;
   Divide(settings, role, figure, is_own);
   const uint64_t fixed = FixedBytes(settings, role);
@@ -107,9 +117,9 @@ Result<MemoryFit> FitToMemory(Settings& settings, Role role, const MemoryFacts& 
   if (const uint64_t needed = fixed + kLeastLimitsBytes; needed > figure) {
     const std::string need = fmt::format("{}, with which it needs {}", budgets, SizeText(needed));
     if (facts.given) {
-      return Fail(Code::kUsage, fmt::format("--memory is {}, but {}; raise --memory, or leave cache_bytes, "
+      return Fail(Code::kUsage, fmt::format("{}, but {}; raise --memory, or leave cache_bytes, "
                                             "memtable_bytes and merge_threads unset",
-                                            SizeText(figure), need));
+                                            GivenText(facts), need));
     }
     fit.note = fmt::format("its memory is limited to {}, but {}: it may be killed under load", SizeText(figure), need);
     fit.is_warning = true;
@@ -129,11 +139,12 @@ Value NodeMemory(std::optional<uint64_t>& into) {
   return {.kind = "SIZE", .take = take};
 }
 
-MemoryFacts FindMemoryFacts(std::optional<uint64_t> given) {
+MemoryFacts FindMemoryFacts(std::optional<uint64_t> given, uint64_t sharers) {
   return {.given = given,
           .group_limit = posix::MemoryLimit(),
           .alone_in_group = posix::HasMemoryLimitAlone(),
-          .machine_bytes = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE))};
+          .machine_bytes = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE)),
+          .sharers = sharers};
 }
 
 }  // namespace tercet::cli

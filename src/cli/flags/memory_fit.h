@@ -21,6 +21,7 @@ struct MemoryFacts {
   std::optional<uint64_t> group_limit;
   bool alone_in_group = false;  // No other process counts toward that limit.
   uint64_t machine_bytes = UINT64_MAX;
+  uint64_t sharers = 1;  // The nodes that divide the given figure evenly.
 };
 
 struct MemoryFit {
@@ -37,6 +38,6 @@ Result<MemoryFit> FitToMemory(Settings& settings, Role role, const MemoryFacts& 
 Value NodeMemory(std::optional<uint64_t>& into);
 
 // The facts of this process.
-MemoryFacts FindMemoryFacts(std::optional<uint64_t> given);
+MemoryFacts FindMemoryFacts(std::optional<uint64_t> given, uint64_t sharers = 1);
 
 }  // namespace tercet::cli

@@ -20,6 +20,7 @@
 #include "control/status/rulings.h"
 #include "control/status/salvage.h"
 #include "control/status/shard_tally.h"
+#include "control/status/sizing.h"
 #include "control/status/troubles.h"
 
 namespace tercet::control {
@@ -42,6 +43,12 @@ Json ToJson(const std::vector<Trouble>& troubles) {
                     {"text", trouble.words}});
   }
   return list;
+}
+
+Json ToJson(const Sizing& sizing) {
+  return {{"write_nodes_needed", sizing.write_nodes_needed ? Json(*sizing.write_nodes_needed) : Json()},
+          {"tops_spill_on", sizing.tops_spill_on},
+          {"advice", sizing.advice}};
 }
 
 // All of the status but its list of nodes.
@@ -76,6 +83,7 @@ class Summary {
     AddTotals(status);
     status["bottleneck"] = bottleneck.words;
     status["add_role"] = bottleneck.add ? Json(RoleName(*bottleneck.add)) : Json();
+    status["sizing"] = ToJson(AdviseOnSize(rows_));
     status["troubles"] = ToJson(troubles);
     status["machines_on_one_kernel"] = status_input_.machines.OnOneKernel();
     status["controllers"] = Controllers();
