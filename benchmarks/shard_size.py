@@ -32,7 +32,7 @@ def seconds_of(work: Callable[[], Any]) -> float:
 
 def busiest(cluster: Any, role: str) -> str:
     nodes = [node for node in cluster.status()["nodes"] if node["role"] == role]
-    return str(max(nodes, key=lambda node: node["shards"])["name"])
+    return str(max(nodes, key=lambda node: int(node["shards"]))["name"])
 
 
 def refill_backup(cluster: Any) -> None:

@@ -2,6 +2,7 @@
 
 #include <jemalloc/jemalloc.h>
 
+#include <atomic>
 #include <cstdint>
 
 #include "base/units.h"
@@ -15,14 +16,25 @@ const char* malloc_conf = "narenas:1,oversize_threshold:0,thp:never,tcache_gc_in
 
 namespace {
 
-// A freed buffer of 8 MiB would go back to the kernel at once, and each copy of a large value would have to fault its
-// pages in. In jemalloc 5.3 the option of this name does not reach the first arena.
-[[gnu::constructor]] void KeepLargeBuffers() {
-  size_t threshold = SIZE_MAX;
-  mallctl("arena.0.oversize_threshold", nullptr, nullptr, &threshold, sizeof(threshold));
+std::atomic<bool> heap_is_tight = false;
+
+// In jemalloc 5.3 the option of this name does not reach the first arena.
+void KeepFreedBuffersBelow(size_t bytes) {
+  mallctl("arena.0.oversize_threshold", nullptr, nullptr, &bytes, sizeof(bytes));
 }
 
+// A freed buffer of 8 MiB would go back to the kernel at once, and each copy of a large value would have to fault its
+// pages in.
+[[gnu::constructor]] void KeepLargeBuffers() { KeepFreedBuffersBelow(SIZE_MAX); }
+
 }  // namespace
+
+void tercet::posix::TightenHeap() {
+  KeepFreedBuffersBelow(4 * kMiB);
+  heap_is_tight = true;
+}
+
+bool tercet::posix::IsHeapTight() { return heap_is_tight; }
 
 void tercet::posix::TrimHeap() {
   constexpr size_t kMostFreeBytes = 32 * kMiB;

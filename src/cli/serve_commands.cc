@@ -23,6 +23,7 @@
 #include "control/state/cluster_memory.h"
 #include "node/node.h"
 #include "posix/data_folder.h"
+#include "posix/heap.h"
 #include "posix/host.h"
 #include "posix/places/places.h"
 #include "posix/posix_runtime.h"
@@ -122,6 +123,7 @@ Result<> RunNode(NodeFlags flags) {
     return FitToMemory(flags.node.settings, flags.node.role, FindMemoryFacts(flags.memory, sharers));
   });
   if (!fit) return Fail(fit.error());
+  if (fit->tight_heap) posix::TightenHeap();
   const auto advertise = AdvertisedAddress(flags.node.listen, flags.advertise, flags.node.controllers);
   if (!advertise) return Fail(advertise.error());
   flags.node.advertise = *advertise;

@@ -2,7 +2,9 @@
 
 namespace tercet::posix {
 
-// Programs that link jemalloc get the one of allocator.cc.
+// Programs that link jemalloc get those of allocator.cc.
 [[gnu::weak]] void TrimHeap() {}
+[[gnu::weak]] void TightenHeap() {}
+[[gnu::weak]] bool IsHeapTight() { return false; }
 
 }  // namespace tercet::posix

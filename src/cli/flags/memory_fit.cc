@@ -17,6 +17,9 @@ constexpr uint64_t kLeastBudget = 8 * kMiB;
 constexpr uint64_t kWholeLimitsBytes = 3 * kGiB;
 constexpr uint64_t kLeastPerMille = 33;
 constexpr uint64_t kLeastLimitsBytes = kWholeLimitsBytes / 1000 * kLeastPerMille;
+// Each stage of a write passes one value of any size, whatever its limit. Those copies take up to 170 MiB on a busy
+// machine, and the buffers that the heap keeps ready for the next ones up to 90 more.
+constexpr uint64_t kLeastForLooseHeap = 260 * kMiB;
 // Memtables keep chunks for reuse: an eighth more, up to this.
 constexpr uint64_t kMostSpareChunkBytes = 64 * kMiB;
 
@@ -112,6 +115,7 @@ Result<MemoryFit> FitToMemory(Settings& settings, Role role, const MemoryFacts& 
   Divide(settings, role, figure, is_own);
   const uint64_t fixed = FixedBytes(settings, role);
   MemoryFit fit{std::clamp<uint64_t>(Less(figure, fixed) / (kWholeLimitsBytes / 1000), kLeastPerMille, 1000)};
+  fit.tight_heap = Less(figure, fixed) < kLeastForLooseHeap;
   const std::string budgets = BudgetsText(settings, role);
 
   if (const uint64_t needed = fixed + kLeastLimitsBytes; needed > figure) {

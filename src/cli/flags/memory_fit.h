@@ -26,6 +26,7 @@ struct MemoryFacts {
 
 struct MemoryFit {
   uint64_t per_mille_of_limits = 1000;  // For requests, replies and backlogs.
+  bool tight_heap = false;              // See posix::TightenHeap.
   std::string note;                     // For the log. Empty if the defaults stand.
   bool is_warning = false;
 };

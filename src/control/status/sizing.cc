@@ -39,7 +39,7 @@ void CountWriteNodes(const std::vector<NodeRow>& rows, Sizing& sizing) {
   // Release 0.5.0 does not say how busy its loop is.
   if (writes < kLeastTellingWritesPerSecond || busy_percent == 0 || by_zone.size() < 2) return;
 
-  const auto largest = std::ranges::max(by_zone, {}, [](const auto& zone) { return zone.second; });
+  const auto& largest = *std::ranges::max_element(by_zone, {}, [](const auto& zone) { return zone.second; });
   const size_t heirs = present - largest.second;
   const size_t carriers = DivideUp(busy_percent, kFullestLoopPercent);
   const size_t needed = std::max(DivideUp(carriers * present, heirs), std::min(present, kFewestWriteNodes));
