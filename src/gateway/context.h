@@ -3,9 +3,12 @@
 #include <algorithm>
 #include <cstdint>
 #include <map>
+#include <optional>
 
 #include "base/buffer.h"
+#include "gateway/mobility.h"
 #include "gateway/options.h"
+#include "gateway/pacing.h"
 #include "gateway/routing_table.h"
 #include "gateway/shared.h"
 #include "resp/link/messages.h"
@@ -22,13 +25,6 @@ class Link;
 
 // A session's place in its thread, and its name on links. It is not reused while a request of it is under way.
 using SessionId = uint32_t;
-
-// A packet costs as much as dozens of writes. So while a thread has this many requests under way, the writes of clients
-// that don't wait for each reply, and those replies, share one packet in each gap. Nothing else waits for that.
-inline constexpr size_t kRequestsOfAStream = 256;
-inline constexpr Duration kStreamGap = 2ms;
-// Every second gap ends a millisecond before the nodes' beat, for which the writes would wait in any case.
-inline void AfterStreamGap(Runtime& runtime, Task task) { AtNextBeat(runtime, kStreamGap, std::move(task), 1ms); }
 
 // About what a busy client costs beside its requests and replies.
 inline constexpr size_t kConnectionBytes = 8 * kKiB;
@@ -47,7 +43,7 @@ class Switchboard {
 
   // Has the session's Step called later in this turn of the loop.
   virtual void Wake(SessionId session) = 0;
-  // The same within a kStreamGap.
+  // The same in the next round.
   virtual void WakeSoon(SessionId session) = 0;
   // The same in a few milliseconds, or after the next news.
   virtual void LookAgain(SessionId session) = 0;
@@ -61,6 +57,7 @@ struct Context {
   const Options options;
   Shared& shared;
   Switchboard& switchboard;
+  std::optional<Mobility> mobility;  // None if connections stay where they are.
   RoutingTable routing_table;
   // The time when the present input, or step, began. Reading the clock for each command would cost as much as parsing
   // it.
@@ -74,17 +71,21 @@ struct Context {
   uint64_t commands = 0;  // Those that `shared` does not count yet.
   uint64_t writes = 0;    // Likewise for the runtime's counters.
   uint64_t reads = 0;
+  uint64_t pipelined = 0;    // As in ThreadPacker::Sample.
+  size_t guests = 0;         // Connections whose home is another thread.
   uint64_t next_number = 1;  // For a write.
   Bytes settled;             // An encoded Settled, for all the thread's senders.
   uint64_t settled_version = 0;
   uint64_t news = 0;  // How often a link or the slot table has changed.
-  size_t under_way = 0;
+  size_t writes_under_way = 0;
+  size_t lone_requests = 0;  // Those under way that were their clients' only ones when they left.
+  Instant streams_until;
   struct Dials {
     size_t under_way = 0;
     Instant opened_at;  // The last direct link was.
   };
-  std::map<NodeId, Dials> dials;  // An entry is never removed.
-  bool streaming = false;
+  std::map<NodeId, Dials> dials;     // An entry is never removed.
+  bool streaming = false;            // As of the latest input.
   std::vector<Buffer> spare_chunks;  // For RequestTexts.
   resp::Words words;                 // Reused by every command.
   resp::Recorder recorder{shared.activity};
@@ -126,6 +127,10 @@ struct Context {
     constexpr size_t kLeastRead = 4 * kKiB;
     constexpr size_t kParts = 16;
     return std::max(kLeastRead, (PipelineRoom() - std::min(PipelineRoom(), request_bytes)) / kParts);
+  }
+  double MemoryUsed() const {
+    const size_t bytes = std::max({request_bytes, reply_bytes + reserved_bytes, connection_bytes});
+    return static_cast<double>(bytes) / static_cast<double>(most_bytes);
   }
   bool has_room() const { return std::max(request_bytes, reply_bytes) < most_bytes && order_bytes < PipelineRoom(); }
 };
