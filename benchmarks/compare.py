@@ -207,6 +207,7 @@ def main() -> None:
     vars(options).update({name: value for name, value in defaults.items() if getattr(options, name) is None})
     if options.shards:
         options.up += f" --shards {options.shards}"
+        options.pair_up = f"--shards {options.shards} {options.pair_up or ''}"
     options.dir.mkdir(parents=True, exist_ok=True)
     (default_path.best if options.best else default_path.pair if options.pair else compare)(options)
 

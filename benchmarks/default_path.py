@@ -30,12 +30,12 @@ CONFIRMATIONS = 3
 STEP_DOWN = 0.85
 
 
-def default_flags(program: str, options: argparse.Namespace) -> str:
-    """`local up` has fewer shards than a deployment, and release 0.5.0 has no --memory."""
+def default_flags(program: str) -> str:
+    """`local up` has fewer shards than a deployment, and release 0.5.0 has no --memory. Later flags win over these."""
     found = re.search(r"--shards.*?Default: (\d+)", run(f"{program} control --help"), re.DOTALL)
     assert found, f"{program} does not say its default number of shards"
     memory = "--memory 4GiB" if "--memory" in run(f"{program} local up --help") else ""
-    return f"--shards {options.shards or found[1]} {memory}"
+    return f"--shards {found[1]} {memory}"
 
 
 class Load:
@@ -77,7 +77,7 @@ class Load:
 @contextlib.contextmanager
 def loaded_cluster(name: str, program: str, port: int, flags: str, case: Case, threads: int,
                    options: argparse.Namespace) -> Iterator[Load]:
-    flags = f"{default_flags(program, options)} {flags}"
+    flags = f"{default_flags(program)} {flags}"
     print(f"{name}: {flags}", flush=True)
     with tercet_cluster(program, options.dir / name, port, flags, options) as target:
         load = Load(name, target, case, threads, options)
@@ -152,8 +152,8 @@ def pair(options: argparse.Namespace) -> None:
                 runs = [each.result() for each in started]
             for side, figures in zip(sides, runs):
                 print(f"{side} {name}: all_us {1e6 / figures['core']:.2f}", line_of(figures), flush=True)
-            if not math.isclose(runs[0]["rate"], runs[1]["rate"], rel_tol=0.03):
-                print("Their rates differ, so their costs can't be compared: lower --rate.")
+            if not all(math.isclose(figures["rate"], rate, rel_tol=0.05) for figures in runs):
+                print("One did not keep to the rate, so their costs can't be compared: lower --rate.")
             ratios.append(runs[0]["core"] / runs[1]["core"])
         print(f"{name}: this takes {statistics.median(ratios):.3f} times the other's CPU for each write "
               f"({min(ratios):.3f} to {max(ratios):.3f})", flush=True)

@@ -16,7 +16,7 @@ struct ControllerOptions {
   Address listen;
   std::optional<Address> advertise;  // Where followers send those who look for the leader. Default: `listen`.
   std::string secret;
-  uint32_t shards = 1024;  // Used only when this controller creates the cluster.
+  uint32_t shards = 256;  // Used only when this controller creates the cluster. See journal/default-shards.md.
   // Why a new cluster would be open to its network, and the cure. If set, none is created.
   std::string exposure;
   // It listens beyond loopback with no admin key, and the operator has not allowed that. The version then stays.
