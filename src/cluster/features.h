@@ -90,4 +90,7 @@ inline constexpr Feature kEightStandbys{5};
 // Holders take the small reads of many shards as one flat batch.
 inline constexpr Feature kKeyBatches{5};
 
+// Each backup checks the shards that it ships for a snapshot.
+inline constexpr Feature kSharedSnapshotChecks{5};
+
 }  // namespace tercet::features

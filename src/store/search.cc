@@ -59,8 +59,8 @@ class Searcher {
         found_.rows.push_back(StopAt({source.key(), true}, query_.reverse));
         break;
       }
-      if (wanted && with_value && bundle_ && found_.rows.empty() && state->form == Form::kPlain &&
-          ReplyBytes(source.key(), state->size) <= room_ &&
+      const bool may_bundle = with_value && bundle_ && found_.rows.empty();
+      if (may_bundle && state->form == Form::kPlain && ReplyBytes(source.key(), state->size) <= room_ &&
           bundle_->TryAdd(source.key(), state->stored, state->expires_at)) {
         room_ -= ReplyBytes(source.key(), state->size);
         answer_bytes_ += ReplyBytes(source.key(), state->size);
@@ -73,6 +73,7 @@ class Searcher {
         if (gone && gap == 0) row.live = row.deletion = true;
         live += row.live ? 1 : 0;
         found_.cut_short = keep_tombstones && found_.rows.size() - live == Found::kMaxTombstones;
+        if (may_bundle && bundle_->TryAdd(row.key, row.value.view(), row.expires_at)) found_.rows.clear();
         if (live == query_.limit || found_.cut_short) break;
       }
       if (auto next = Step().and_then([&] { return cursor.Next(); }); !next) return Fail(next.error());

@@ -111,6 +111,7 @@ void RowCache::FindCells(KeyGroup<Probe>& probes) {
 void RowCache::Find(std::span<Sought> group) {
   if (!ring_) return;
   Renew();
+  List();
   KeyGroup<Probe> probes;
   for (Sought& sought : group) {
     if (sought.era != 0) probes.push_back({&sought, HashOf(sought.key, sought.era)});
@@ -197,14 +198,24 @@ void RowCache::Write(Era era, std::string_view key, std::string_view head, std::
 char* RowCache::Allocate(uint64_t hash, size_t bytes) {
   if (const uint64_t room = ring_bytes_ - head_ % ring_bytes_; room < bytes) head_ += room;
   char* const at = ring_.get() + head_ % ring_bytes_;
-  // A bucket has one cell at most for each mark.
-  auto& cells = BucketOf(hash).cells;
-  auto* cell = std::ranges::find(cells, MarkOf(hash), MarkOf);
-  if (cell == cells.end()) cell = std::ranges::min_element(cells);
   const size_t more_lines = (reinterpret_cast<uintptr_t>(at) % kCacheLineBytes + bytes - 1) / kCacheLineBytes;
-  *cell = head_ << kPlaceShift | std::min(more_lines, kMostLines - 1) << kMarkBits | MarkOf(hash);
+  if (unlisted_.size() == kKeysAtOnce) List();
+  unlisted_.push_back(
+      {nullptr, hash, head_ << kPlaceShift | std::min(more_lines, kMostLines - 1) << kMarkBits | MarkOf(hash)});
+  PrefetchLine(&BucketOf(hash));
+  PrefetchAhead(at + bytes, bytes);
   head_ += bytes;
   return at;
+}
+
+void RowCache::List() {
+  for (const Probe& row : unlisted_) {
+    // A bucket has one cell at most for each mark.
+    auto& cells = BucketOf(row.hash).cells;
+    auto* cell = std::ranges::find(cells, MarkOf(row.hash), MarkOf);
+    *(cell != cells.end() ? cell : std::ranges::min_element(cells)) = row.cell;
+  }
+  unlisted_.clear();
 }
 
 }  // namespace tercet

@@ -74,6 +74,7 @@ class RowCache {
   void FindCells(KeyGroup<Probe>& probes);
   // Writes the old rows that the last search found again. Until now their finder may have been using them.
   void Renew();
+  void List();
   Bucket& BucketOf(uint64_t hash);
   uint64_t Age(uint64_t cell) const;
   char* RowAt(uint64_t cell) const;
@@ -89,6 +90,7 @@ class RowCache {
   uint64_t last_line_ = 0;
   std::shared_ptr<uint64_t> room_for_changes_;
   KeyGroup<Probe> old_;
+  KeyGroup<Probe> unlisted_;  // New rows, whose buckets are on their way from memory.
 };
 
 }  // namespace tercet

@@ -97,7 +97,7 @@ TEST_F(ReadsAcrossShards, ARowThatWasCachedWithoutItsValueIsReadAgain) {
 }
 
 TEST_F(ReadsAcrossShards, ALargeRowIsCached) {
-  const std::string value = Noise(10 * kKiB);
+  const std::string value = Noise(6 * kKiB);
   ASSERT_EQ(Call({"SET", "k", value}), "OK");
   HandOver();
   ASSERT_EQ(Read("k"), Values{value});

@@ -414,7 +414,14 @@ void RemoteReader::HedgeAfter(Duration wait, NodeId node, Instant sent_at, std::
     if (batch->work == 0) return;
     const Instant due = std::min(targets_[node].pace.answered_at() + kHedgeAfter, sent_at + kHedgeBusyAfter);
     const Duration left = due - runtime_.Now();
-    left > Duration::zero() ? HedgeAfter(left, node, sent_at, batch) : Hedge(node, *batch);
+    if (left > Duration::zero()) return HedgeAfter(left, node, sent_at, batch);
+    // While no read may be repeated, a flat batch would only cost more as queries.
+    const Instant now = runtime_.Now();
+    if (!batch->askers.empty() && now < sent_at + kAskAgainAfter && !peers_.Suspected(node) && !repeats_.Allows(now)) {
+      targets_[node].slow_until = now + kAvoidSlowFor;
+      return HedgeAfter(kRoundPause, node, sent_at, batch);
+    }
+    Hedge(node, *batch);
   }));
 }
 

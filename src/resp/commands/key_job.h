@@ -126,6 +126,7 @@ class MgetJob final : public Job {
     reply.Reserve(rows);
     reply.Array(rows.size());
     for (const Row& row : rows) row.live ? reply.Bulk(row.value) : reply.Null();
+    if (reply.size() > kMaxRequestBytes) Refuse(kTooManyValues);
     return Outcome::kDone;
   }
 

@@ -118,11 +118,11 @@ class alignas(kCacheLineBytes) ReadStage::Read final : public deep::KeyAsker, pu
   }
 
   // What the echo does not confirm is left to the shard's own question, which goes to the third member too.
-  void OnEcho(const ReadIndex::Echo* echo) {
+  void OnEcho(const ReadIndex::Echo* echo, bool& leased) {
     if (ended() || !in_its_epoch()) return OnUnconfirmed(nullptr);
-    const Leader* leader = shard_->leader();
-    echo != nullptr&& leader != nullptr && leader->IsConfirmedBy(*echo) ? OnConfirmed(ask.newest)
-                                                                        : AwaitShardsConfirmation();
+    const Leader* leader = echo != nullptr ? shard_->leader() : nullptr;
+    leased = leased || (leader != nullptr && leader->lease_lasts());
+    leader != nullptr&& leased && leader->IsConfirmedBy(*echo) ? OnConfirmed(ask.newest) : AwaitShardsConfirmation();
   }
 
   void StartAgain(std::optional<Error> error = std::nullopt) {
@@ -432,9 +432,10 @@ void ReadStage::Flush() {
   Seek();
   for (Round& round : std::exchange(rounds_, {})) {
     read_index_->AwaitForAll(round.partner, [reads = std::move(round.reads)](const ReadIndex::Echo* echo) {
+      bool leased = false;
       for (size_t i = 0; i < reads.size(); ++i) {
         if (i + kRecordsAhead < reads.size()) PrefetchBytes(reads[i + kRecordsAhead], sizeof(Read));
-        reads[i]->OnEcho(echo);
+        reads[i]->OnEcho(echo, leased);
       }
     });
   }
