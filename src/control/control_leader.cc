@@ -31,6 +31,16 @@ constexpr const char* kNothingIsRemembered =
     "have later data than those that are up. Start a controller that has its folder. Or start every node that still "
     "has its data, and run `tercet confirm-nodes`";
 
+Duration WorstCommitP99(const Roster& roster, const ClusterModel& model) {
+  uint64_t worst_us = 0;
+  for (const Worker* owner : model.Alive(Role::kWrite)) {
+    const Node* node = roster.Find(owner->id());
+    if (node != nullptr && owner->presence == Presence::kUp)
+      worst_us = std::max(worst_us, node->report.load.commit_p99_us);
+  }
+  return std::chrono::microseconds(std::min<uint64_t>(worst_us, 1h / 1us));
+}
+
 }  // namespace
 
 ControlLeader::ControlLeader(Runtime& runtime, Peers& peers, const ControllerOptions& options, ClusterMemory& memory,
@@ -89,7 +99,7 @@ void ControlLeader::Tick() {
     balance_at_ = runtime_.Now() + kBalanceGapPerNode * static_cast<int64_t>(members_.roster().nodes().size());
     balancer_.Run();
   }
-  shards_.Tick();
+  shards_.Tick(WorstCommitP99(members_.roster(), model_));
   liveness_poll_.Tick();
   ready_check_.Tick();
   operations_.Tick();

@@ -28,7 +28,7 @@ class Capacity : public Planning {
 
   // One round, among shards that can't catch up.
   size_t BalanceUnsettled() {
-    return Balance(*fleet, std::vector(kShards, Readiness::kCopyingLog), {}, Brake()).size();
+    return Balance(*fleet, std::vector(kShards, Readiness::kCopyingLog)).size();
   }
 };
 

@@ -60,7 +60,7 @@ TEST_F(Planning, OnlySettledShardsMove) {
   for (const Role role : all_roles) Add(role, 9);
   std::vector readiness(64, Readiness::kCopyingLog);
   readiness[17] = Readiness::kSettled;
-  EXPECT_EQ(Balance(*fleet, readiness, {}, Brake()), std::vector<ShardId>{17});
+  EXPECT_EQ(Balance(*fleet, readiness), std::vector<ShardId>{17});
 }
 
 TEST_F(Planning, OneGiantShardEndsUpAlone) {
@@ -165,7 +165,7 @@ TEST_F(AnyConditions, GiveLawfulPlacementsThatComeToRest) {
   for (unsigned seed = 0; seed < 3000 && !HasFailure(); ++seed) Try(seed, 1, seed % 2 * (seed % 5));
 }
 
-TEST_F(AnyConditions, ComeToRestAlsoWhereShardsAreGathered) {
+TEST_F(AnyConditions, ComeToRestAlsoWhereSharesHaveBands) {
   for (unsigned seed = 1200; seed < 1300 && !HasFailure(); ++seed) Try(seed, 8, seed % 2 * (seed % 5));
 }
 

@@ -76,7 +76,7 @@ class Planning : public testing::Test {
       for (ShardId shard = 0; made == 0 && shard < fleet->shard_count(); ++shard) {
         readiness.push_back(Repair(*fleet, shard) ? Readiness::kSettled : Readiness::kChanging);
       }
-      if (made == 0) made = Balance(*fleet, readiness, weights, Brake()).size();
+      if (made == 0) made = Balance(*fleet, readiness, weights).size();
       if (made == 0) return moves;
       moves += made;
       if (round >= kMostRounds - 4) last += Describe();

@@ -87,6 +87,7 @@ Rig::Seat& Rig::Add(const std::string& name, const std::string& machine, const s
   seat.host = &world.AddHost(name);
   seat.info = {.name = as.empty() ? name : as, .machine = machine.empty() ? name : machine, .address = {name, kPort}};
   if (!name.starts_with("write")) seat.info.role = name.starts_with("merge") ? Role::kMerge : Role::kBackup;
+  if (shape_.zones > 0) seat.info.zone = fmt::format("zone-{}", std::stoul(name.substr(name.find('-') + 1)) % shape_.zones);
   Start(name);
   return seat;
 }
@@ -94,7 +95,8 @@ Rig::Seat& Rig::Add(const std::string& name, const std::string& machine, const s
 void Rig::Start(const std::string& name) {
   Seat& seat = seats_.at(name);
   Runtime& runtime = seat.host->Boot();
-  seat.info.process = {NodeIdOf(seat.info.name), Incarnation{runtime.Random()}, MachineIdOf(seat.info.machine)};
+  seat.info.process = {NodeIdOf(seat.info.name), Incarnation{runtime.Random()}, MachineIdOf(seat.info.machine),
+                       ZoneIdOf(seat.info.zone)};
   stage.dead.erase(seat.info.process.node);
   seat.node = Give(*seat.host, std::make_shared<FakeNode>(world, stage, seat.disk, seat.info.process));
   seat.linked = Give(*seat.host, std::make_shared<LinkedNode>(runtime, *seat.node, seat.disk, seat.info, addresses_));

@@ -27,6 +27,7 @@ class Rig {
     uint32_t shards = 64;
     uint64_t backup_copies = 2;
     uint64_t seed = 1;
+    unsigned zones = 0;  // The nodes of each role are dealt to them by number.
   };
   struct Seat {
     sim::Host* host = nullptr;

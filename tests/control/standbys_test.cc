@@ -89,7 +89,7 @@ TEST_P(Standbys, TheOtherZonesShareALostOneEvenly) {
 }
 
 // As release 0.5.0 laid a cluster out.
-TEST_P(Standbys, TwoForEachOwnerAreSpreadAFewShardsAtATime) {
+TEST_P(Standbys, TwoForEachOwnerAreSpreadWithOneChangeOfEachShard) {
   std::map<NodeId, std::map<uint64_t, Process>> pairs;
   for (ShardId shard = 0; shard < fleet->shard_count(); ++shard) {
     Placement placement = *fleet->placement(shard);
@@ -100,13 +100,7 @@ TEST_P(Standbys, TwoForEachOwnerAreSpreadAFewShardsAtATime) {
   }
   ASSERT_GE(WorstGain(), 0.3);
 
-  std::vector readiness(fleet->shard_count(), Readiness::kSettled);
-  const std::vector<ShardId> first = Balance(*fleet, readiness, {}, Brake());
-  EXPECT_EQ(first.size(), 8);
-  for (const ShardId shard : first) readiness[shard] = Readiness::kCopyingLog;
-  EXPECT_EQ(Balance(*fleet, readiness, {}, Brake()).size(), 0);
-
-  const size_t moves = first.size() + Settle();
+  const size_t moves = Settle();
   RecordProperty("moves", static_cast<int>(moves));
   EXPECT_LE(moves, fleet->shard_count());
   EXPECT_LE(WorstGain(), 0.25);

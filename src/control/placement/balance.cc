@@ -4,27 +4,10 @@
 #include <utility>
 
 #include "control/placement/leveller.h"
-#include "control/placement/pick.h"
 #include "control/placement/staffing.h"
 
 namespace tercet::control {
 namespace {
-
-// No client waits for a better standby, but each change of one pauses a shard and copies its log. So one begins only
-// while few shards are changing: one in this many, or the least number.
-constexpr size_t kShardsForEachStandbyMove = 128;
-constexpr size_t kLeastStandbyMoves = 4;
-
-// Gives the duty of `from` to the node that suits it best, if that need not wait. Returns whether it did.
-template <class Judge>
-bool PassOn(Round& round, ShardId shard, Duty duty, const Worker& from, Judge judge) {
-  const Vacancy vacancy{shard, from.role, duty, round.OwnerOf(shard).id()};
-  const Worker* to = Pick(round.model(), vacancy, [&](const Worker& node) {
-    return round.Allows({shard, duty, &from, &node}) ? judge(node) : Penalty();
-  });
-  const Move move{shard, duty, &from, to};
-  return to != nullptr && round.HasIntake(*to, duty) && !round.Holds(move) && round.Make(move);
-}
 
 // Whether the holders are on distinct machines, and in as many zones as there are.
 bool FarApart(const ClusterModel& model, const Placement& placement) {
@@ -45,49 +28,45 @@ void Separate(Round& round) {
         const int after = Crowding(placement, backup, node.process);
         return Allow(after < before, after);
       };
-      if (before > 0 && PassOn(round, shard, Duty::kBackup, model.Of(backup.node), judge)) break;
+      if (before > 0 && round.PassOn(shard, Duty::kBackup, model.Of(backup.node), judge)) break;
     }
   }
 }
 
-// Gives shards another standby where one would take over too many of an owner's.
-void SplitStandbys(Round& round) {
+// Takes the plan's steps that change an owner, or the others. Returns whether the brake held none of them back.
+bool Follow(Round& round, Plan& plan, bool owners) {
   const ClusterModel& model = round.model();
-  for (ShardId shard = 0; shard < model.shard_count() && !round.full(); ++shard) {
-    if (!round.Ready(shard, Duty::kMember)) continue;
-    const Worker& owner = round.OwnerOf(shard);
-    const Worker& standby = model.Of(round.PlacementOf(shard).members[1].node);
-    if (standby.role == Role::kWrite && owner.BackedBy(standby.id()) > model.QuotaOfStandbys(owner).limit) {
-      PassOn(round, shard, Duty::kMember, standby, [](const Worker&) { return Penalty(0); });
+  bool all = true;
+  for (auto goal = plan.goals().begin(); goal != plan.goals().end();) {
+    const ShardId shard = goal->first;
+    const Worker& heir = model.Of((goal++)->second.front().node);
+    if (!round.Ready(shard, Duty::kOwner) || (&heir != &round.OwnerOf(shard)) != owners) continue;
+    if (round.Holds(round.OwnerOf(shard)) || round.Holds(heir)) {
+      all = false;
+      continue;
     }
+    if (const std::optional<Placement> next = plan.Step(model, shard)) round.Assume(shard, *next);
+    plan.Drop(shard);
   }
-}
-
-// Returns whether the duty is level.
-bool Level(Round& round, Role role, Duty duty, const std::vector<double>& weights = {}) {
-  Leveller leveller(round, role, duty, weights);
-  const size_t before = round.moved().size();
-  if (!leveller.Level() || round.moved().size() > before) return false;
-  leveller.Gather();
-  return round.moved().size() == before;
+  return all;
 }
 
 }  // namespace
 
-std::vector<ShardId> Balance(ClusterModel& model, std::vector<Readiness> readiness, const std::vector<double>& weights,
-                             const Brake& brake) {
+std::vector<ShardId> Balance(ClusterModel& model, Plan& plan, std::vector<Readiness> readiness, const Brake& brake) {
   Round round(model, std::move(readiness), brake);
-  const bool owners_level = Level(round, Role::kWrite, Duty::kOwner, weights);
-  Level(round, Role::kMerge, Duty::kMerger);
+  const bool owners_done = Follow(round, plan, true);
+  Leveller(round, Role::kMerge, Duty::kMerger, {}).Level();
   Separate(round);
-  Level(round, Role::kBackup, Duty::kBackup);
-  // A new standby unsettles its shard for a while, which must not hold up a move of ownership.
-  if (owners_level) {
-    round.LimitUnderWay(std::max(kLeastStandbyMoves, model.shard_count() / kShardsForEachStandbyMove));
-    SplitStandbys(round);
-    Level(round, Role::kWrite, Duty::kMember);
-  }
-  return round.moved();
+  Leveller(round, Role::kBackup, Duty::kBackup, {}).Level();
+  // No client waits for a better standby, so it gets what is left of the budget.
+  if (owners_done) Follow(round, plan, false);
+  return {round.moved().begin(), round.moved().end()};
+}
+
+std::vector<ShardId> Balance(ClusterModel& model, std::vector<Readiness> readiness, const std::vector<double>& weights) {
+  Plan plan(model, readiness, weights);
+  return Balance(model, plan, std::move(readiness), Brake());
 }
 
 }  // namespace tercet::control

@@ -27,10 +27,13 @@ inline double Pressure(double load, double share) {
 // For a duty that `nodes` share, counted in shards.
 inline Band BandAround(double share, Role role, Duty duty, size_t nodes) {
   constexpr double kSlack = 0.1;
+  constexpr double kOwnersExcess = 0.05;  // The fullest owner bounds the cluster's writes.
   constexpr double kStandbySlack = 0.25;  // Its load is light.
   const bool standby = role == Role::kWrite && duty == Duty::kMember;
-  const double slack = std::floor(share * (standby ? kStandbySlack : nodes > kFewNodes ? kSlack : 0));
-  return {std::floor(share + kRoundingError) - slack, std::ceil(share - kRoundingError) + slack};
+  const double below = standby ? kStandbySlack : nodes > kFewNodes ? kSlack : 0;
+  const double above = duty == Duty::kOwner ? std::min(below, kOwnersExcess) : below;
+  return {std::floor(share + kRoundingError) - std::floor(share * below),
+          std::ceil(share - kRoundingError) + std::floor(share * above)};
 }
 
 }  // namespace tercet::control

@@ -35,6 +35,20 @@ uint32_t CountOf(const Worker::Tally& counts, NodeId node) {
 uint32_t Worker::TiesTo(NodeId other, Duty duty) const { return CountOf(ties(duty), other); }
 uint32_t Worker::BackedBy(NodeId standby) const { return CountOf(standbys, standby); }
 
+ClusterModel::ClusterModel(const ClusterModel& other)
+    : backup_copies_(other.backup_copies_),
+      least_zones_(other.least_zones_),
+      version_(other.version_),
+      shard_bytes_(other.shard_bytes_),
+      standbys_(other.standbys_),
+      shards_(other.shards_) {
+  for (const auto& [id, original] : other.workers_) {
+    const Worker& worker = workers_[id] = original;
+    List(worker, true);
+    if (worker.alive()) Enter(worker);
+  }
+}
+
 bool ClusterModel::SetCondition(const Condition& condition) {
   Worker& worker = workers_[condition.process.node];
   if (static_cast<const Condition&>(worker) == condition) return false;
@@ -258,8 +272,6 @@ ClusterModel::StandbyQuota ClusterModel::QuotaOfStandbys(const Worker& owner) co
   // A quarter more than the share, but no heir is to gain over a quarter where that can be helped.
   return {share, std::max(share, std::min(share + (share + 3) / 4, owned / 4))};
 }
-
-void ClusterModel::SetFilling(NodeId node, bool filling) { workers_.at(node).filling = filling; }
 
 double ClusterModel::AmpleRoom(Role role) const {
   return kAmple * static_cast<double>(Quota(role, FileDutyOf(role)) * shard_bytes_);

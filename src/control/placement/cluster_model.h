@@ -73,8 +73,6 @@ struct Worker : Condition {
   Tally log_ties;
   Tally standbys;  // Of the shards that it owns.
   Tally fellows;   // The other backups of the shards that it backs up.
-  // It has fallen below its band as an owner, and has yet to reach its share. A new leader need not know.
-  bool filling = false;
 
   NodeId id() const { return process.node; }
   const std::set<ShardId>& shards(Duty duty) const { return duties[static_cast<size_t>(duty)]; }
@@ -100,7 +98,7 @@ class ClusterModel {
  public:
   explicit ClusterModel(size_t backup_copies, size_t least_zones = 2)
       : backup_copies_(backup_copies), least_zones_(least_zones) {}
-  ClusterModel(const ClusterModel&) = delete;
+  explicit ClusterModel(const ClusterModel& other);
   ClusterModel& operator=(const ClusterModel&) = delete;
 
   void Require(size_t backup_copies, size_t least_zones) {
@@ -156,7 +154,6 @@ class ClusterModel {
     size_t limit = 0;  // It is relieved of those beyond this.
   };
   StandbyQuota QuotaOfStandbys(const Worker& owner) const;
-  void SetFilling(NodeId node, bool filling);
   // How many standbys an owner should have.
   size_t standbys() const { return standbys_; }
   void SetStandbys(size_t count) { version_ += std::exchange(standbys_, count) != count ? 1 : 0; }

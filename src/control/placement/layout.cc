@@ -171,7 +171,7 @@ bool RefineLayout(ClusterModel& model, const std::function<bool(ShardId)>& is_dr
   readiness.reserve(model.shard_count());
   for (ShardId shard = 0; shard < model.shard_count(); ++shard)
     readiness.push_back(model.placement(shard) && is_draft(shard) ? Readiness::kSettled : Readiness::kChanging);
-  return !Balance(model, std::move(readiness), {}, Brake()).empty();
+  return !Balance(model, std::move(readiness)).empty();
 }
 
 }  // namespace tercet::control

@@ -22,10 +22,7 @@ constexpr double kOverlap = 3;      // More than a new owner and a new merger.
 // An owner in a backup's zone leaves one backup that can vote. With three zones, that leaves one for the standby.
 constexpr double kBesideBackup = 4;
 constexpr double kAnotherMove = 8;
-// The least gain for which an owner or a standby moves for the sake of peers alone. So the last few shards of a batch
-// follow the rest, but the batches that heirs have taken over stay. An owner that is filling takes any gain, or one
-// that returns would rest at the low end of its band.
-constexpr double kWorthGathering = 0.5;
+constexpr double kChangesAnyway = 2;  // The move costs no epoch of its own.
 
 }  // namespace
 
@@ -56,14 +53,13 @@ bool Leveller::Takes(const Worker& worker) const {
   return worker.sound() && round_.model().Capacity(worker, duty_) > 0 && round_.HasIntake(worker, duty_);
 }
 
-bool Leveller::Fills(const Node& node) const {
-  return duty_ == Duty::kOwner && node.worker->filling && node.load < node.share - kRoundingError;
-}
-
 bool Leveller::Level() {
   for (auto& [id, node] : nodes_) {
-    if (duty_ == Duty::kOwner) round_.SetFilling(id, node.load < node.band.low || Fills(node));
-    while (!round_.full() && node.takes && node.load < node.band.low && Feed(node)) {
+    if (node.load >= node.band.low) continue;
+    // An owner that takes shards at all takes its whole share, or one that returns would leave scraps with its heirs.
+    const bool fills = duty_ == Duty::kOwner && weights_.empty();
+    const double goal = fills ? std::floor(node.share + kRoundingError) : node.band.low;
+    while (!round_.full() && node.takes && node.load < goal && Feed(node)) {
     }
   }
   for (auto& [id, node] : nodes_) {
@@ -150,6 +146,7 @@ double Leveller::Cost(const Option& option) const {
       TieChange(PartnersOf(placement, duty_), *from->worker, *to->worker) - gap * (few() ? kGapAmongFew : kGap);
   const auto& taken = to->worker->shards(duty_);
   if (taken.contains(shard - 1) || taken.contains(shard + 1)) cost -= kAdjacent;
+  if (round_.Changes(shard)) cost -= kChangesAnyway;
   if (duty_ == Duty::kOwner && placement.HasMember(taker)) cost -= kHasTheLog;
   if (duty_ == Duty::kOwner && InZoneOf(placement.backups, taker)) cost += kBesideBackup;
   if (duty_ == Duty::kOwner && InZoneOf(placement.backups, from->worker->process)) cost -= kBesideBackup;
@@ -196,36 +193,6 @@ bool Leveller::Make(const Option& option) {
   option.to->load += Weight(option.shard);
   option.to->takes = Takes(*option.to->worker);
   return true;
-}
-
-bool Leveller::MayGather(const Option& option) const {
-  const auto& [shard, from, to] = option;
-  const Harm harm = HarmOf(option);
-  if (HoldsFiles(duty_)) return harm == Harm::kBringsBackFiles && Helps(1, *from, *to);
-  return harm != Harm::kLeavesBand && (duty_ == Duty::kMember || Helps(Weight(shard), *from, *to));
-}
-
-void Leveller::Gather() {
-  if (few()) return;
-  for (auto& [id, from] : nodes_) {
-    for (const ShardId shard : std::set(from.worker->shards(duty_))) {
-      if (!round_.full() && round_.Ready(shard, duty_)) Gather(shard, from);
-    }
-  }
-}
-
-void Leveller::Gather(ShardId shard, Node& from) {
-  const Partners partners = PartnersOf(round_.PlacementOf(shard), duty_);
-  std::vector<std::pair<double, Node*>> takers;
-  for (Node* to : Near(shard)) {
-    const Option option{shard, &from, to};
-    const double change = TieChange(partners, *from.worker, *to->worker);
-    const double least_gain = HoldsFiles(duty_) || Fills(*to) ? kRoundingError : kWorthGathering - kRoundingError;
-    if (-change > least_gain && MayGather(option) && round_.Allows(MoveOf(option))) takers.emplace_back(change, to);
-  }
-  if (takers.empty()) return;
-  const Option best{shard, &from, std::ranges::min_element(takers, {}, &std::pair<double, Node*>::first)->second};
-  if (!round_.Holds(MoveOf(best))) Make(best);
 }
 
 }  // namespace tercet::control

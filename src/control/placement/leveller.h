@@ -12,16 +12,14 @@ namespace tercet::control {
 // Brings the nodes of a role into their band for one duty, which follows their capacity, by the moves that leave them
 // the fewest peers.
 //
-// The moves end: each either brings nodes nearer to their bands, or leaves them as near and loosens their ties.
+// The moves end: each lowers the fuller of its two nodes.
 class Leveller {
  public:
-  // `weights` as for Balance.
+  // `weights` as for Plan.
   Leveller(Round& round, Role role, Duty duty, const std::vector<double>& weights);
 
   // Returns false if a move that is needed has had to wait.
   bool Level();
-  // Moves shards to nodes that have their like already, where that costs no evenness.
-  void Gather();
 
  private:
   struct Node {
@@ -54,14 +52,11 @@ class Leveller {
   double TieChange(const Partners& partners, const Worker& from, const Worker& to) const;
   double Cost(const Option& option) const;
   bool MakeBest(const std::vector<Option>& options);
-  bool Fills(const Node& node) const;
   bool Make(const Option& option);
-  void Gather(ShardId shard, Node& from);
-  bool MayGather(const Option& option) const;
 
   Round& round_;
   Duty duty_;
-  const std::vector<double>& weights_;
+  const std::vector<double> weights_;
   std::map<NodeId, Node> nodes_;
   bool waiting_ = false;
 };

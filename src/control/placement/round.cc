@@ -9,6 +9,7 @@ namespace tercet::control {
 namespace {
 
 constexpr size_t kMovesPerRound = 128;
+constexpr size_t kMovesPerDraft = 1024;
 constexpr size_t kWeighedPerRound = 250'000;
 constexpr ptrdiff_t kBackupIntake = 16;
 // An owner or a merger helps from its first write or hand-off, so it takes many shards at once.
@@ -21,15 +22,11 @@ std::vector<Process>& Places(Placement& placement, Duty duty) {
 
 }  // namespace
 
-Round::Round(ClusterModel& model, std::vector<Readiness> readiness, const Brake& brake)
-    : model_(model), readiness_(std::move(readiness)), brake_(brake), most_moves_(kMovesPerRound) {}
+Round::Round(ClusterModel& model, std::vector<Readiness> readiness, const Brake& brake, Kind kind)
+    : model_(model), readiness_(std::move(readiness)), brake_(brake), kind_(kind) {}
 
-bool Round::full() const { return moved_.size() >= most_moves_ || weighed_ >= kWeighedPerRound; }
-
-void Round::LimitUnderWay(size_t shards) {
-  const auto changing = [](Readiness readiness) { return readiness < Readiness::kCopyingFiles; };
-  const size_t under_way = std::ranges::count_if(readiness_, changing);
-  most_moves_ = std::min(most_moves_, moved_.size() + shards - std::min(shards, under_way));
+bool Round::full() const {
+  return moves_ >= (kind_ == Kind::kDraft ? kMovesPerDraft : kMovesPerRound) || weighed_ >= kWeighedPerRound;
 }
 
 bool Round::Ready(ShardId shard, Duty duty) const {
@@ -101,7 +98,7 @@ Placement Round::Wanted(const Move& move) const {
   return wanted;
 }
 
-std::optional<Placement> Round::Plan(const Move& move) const {
+std::optional<Placement> Round::Outcome(const Move& move) const {
   const Placement wanted = Wanted(move);
   const Worker& owner = model_.Of(wanted.owner().node);
   std::optional<Placement> next = Staff(model_, move.shard, wanted, owner);
@@ -122,13 +119,28 @@ std::optional<Placement> Round::Plan(const Move& move) const {
 }
 
 bool Round::Make(const Move& move) {
-  const std::optional<Placement> next = Plan(move);
+  const std::optional<Placement> next = Outcome(move);
   if (!next) return false;
-  model_.Assign(move.shard, *next);
-  readiness_[move.shard] = Readiness::kChanging;
-  moved_.push_back(move.shard);
-  brake_.on_move(move.shard);
+  ++moves_;
+  Assume(move.shard, *next);
   return true;
+}
+
+bool Round::PassOn(ShardId shard, Duty duty, const Worker& from, const std::function<Penalty(const Worker&)>& judge) {
+  const Worker* to = Pick(model_, {shard, from.role, duty, OwnerOf(shard).id()}, [&](const Worker& node) {
+    return Allows({shard, duty, &from, &node}) ? judge(node) : Penalty();
+  });
+  const Move move{shard, duty, &from, to};
+  if (to == nullptr || !HasIntake(*to, duty) || Holds(move) || !Make(move)) return false;
+  NoteWeighed(model_.Alive(from.role).size());
+  return true;
+}
+
+void Round::Assume(ShardId shard, const Placement& next) {
+  model_.Assign(shard, next);
+  if (kind_ == Kind::kReal) readiness_[shard] = Readiness::kChanging;
+  moved_.insert(shard);
+  brake_.on_move(shard);
 }
 
 }  // namespace tercet::control

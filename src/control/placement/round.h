@@ -3,9 +3,11 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "control/placement/cluster_model.h"
+#include "control/placement/pick.h"
 
 namespace tercet::control {
 
@@ -31,20 +33,24 @@ struct Move {
   const Worker* to = nullptr;
 };
 
-// The moves of one call of Balance, and the rules that each must keep. No shard moves twice.
+// The moves of one call of Balance or of one Plan, and the rules that each must keep.
 class Round {
  public:
-  Round(ClusterModel& model, std::vector<Readiness> readiness, const Brake& brake);
+  enum class Kind : uint8_t {
+    kReal,   // No shard moves twice.
+    kDraft,  // A shard that has moved is as ready as before.
+  };
+
+  Round(ClusterModel& model, std::vector<Readiness> readiness, const Brake& brake, Kind kind = Kind::kReal);
 
   const ClusterModel& model() const { return model_; }
   const Placement& PlacementOf(ShardId shard) const { return model_.placement(shard).value(); }
   const Worker& OwnerOf(ShardId shard) const { return model_.Of(PlacementOf(shard).owner().node); }
-  const std::vector<ShardId>& moved() const { return moved_; }
+  const std::set<ShardId>& moved() const { return moved_; }
+  bool Changes(ShardId shard) const { return moved_.contains(shard); }
+  size_t moves() const { return moves_; }
   // It has made as many moves, or weighed as many, as one call has time for.
   bool full() const;
-  // From now on it is also full while this many shards are changing or copying their logs, for whatever reason.
-  void LimitUnderWay(size_t shards);
-  void SetFilling(NodeId node, bool filling) { model_.SetFilling(node, filling); }
   // Only for a search that ended in a move or at the brake, so that those that never can don't shut others out.
   void NoteWeighed(size_t moves) { weighed_ += moves; }
 
@@ -58,9 +64,13 @@ class Round {
   // Whether the node has room, in its work and on its disk, for one more shard that must catch up.
   bool HasIntake(const Worker& node, Duty duty) const;
   // The shard's placement after the move. Empty if Repair would undo it, or it would drag another node along.
-  std::optional<Placement> Plan(const Move& move) const;
-  // Returns false, and changes nothing, if there is no such plan.
+  std::optional<Placement> Outcome(const Move& move) const;
+  // Returns false, and changes nothing, if there is no such outcome.
   bool Make(const Move& move);
+  // Gives the duty of `from` to the node that suits it best, if that need not wait. Returns whether it did.
+  bool PassOn(ShardId shard, Duty duty, const Worker& from, const std::function<Penalty(const Worker&)>& judge);
+  // A change that was decided elsewhere.
+  void Assume(ShardId shard, const Placement& next);
 
  private:
   // The node that gives the duty should have none of it.
@@ -70,8 +80,9 @@ class Round {
   ClusterModel& model_;
   std::vector<Readiness> readiness_;
   const Brake& brake_;
-  std::vector<ShardId> moved_;
-  size_t most_moves_;
+  Kind kind_;
+  std::set<ShardId> moved_;
+  size_t moves_ = 0;
   size_t weighed_ = 0;
 };
 

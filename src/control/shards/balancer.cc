@@ -29,7 +29,9 @@ bool ManyAreSilent(const ClusterModel& model) {
 }  // namespace
 
 Balancer::Balancer(Runtime& runtime, ClusterModel& model, Shards& shards)
-    : runtime_(runtime), model_(model), shards_(shards) {}
+    : runtime_(runtime), model_(model), shards_(shards) {
+  shards.Follow(plan_);
+}
 
 void Balancer::Run() {
   if (ManyAreSilent(model_)) return;
@@ -73,11 +75,25 @@ bool Balancer::WeighShards() {
   return changed;
 }
 
+// A plan stands for as long as it suits the nodes and has a step that could be taken.
+void Balancer::Replan(bool reweighed) {
+  const auto open = [this](const auto& goal) {
+    return shards_.ProgressOf(goal.first) >= Readiness::kCopyingFiles && plan_.Step(model_, goal.first);
+  };
+  if (!reweighed && std::ranges::any_of(plan_.goals(), open)) return;
+  std::vector<Readiness> progress;
+  progress.reserve(shards_.all().size());
+  for (ShardId id = 0; id < shards_.all().size(); ++id) progress.push_back(shards_.ProgressOf(id));
+  runtime_.Count("control.planned");
+  plan_ = Plan(model_, std::move(progress), skew_.weights());
+}
+
 void Balancer::Spread(bool reweighed) {
   std::vector<Readiness> readiness = Readinesses();
   if (!reweighed && readiness == readiness_ && model_version_ == model_.version()) return;
   readiness_ = readiness;
   model_version_ = model_.version();
+  Replan(reweighed);
   const auto holds = [this, recovering = Recovering(readiness)](NodeId node) {
     const bool held = recovering.contains(node) || shards_.Busy(node);
     if (held) model_version_ = 0;
@@ -88,7 +104,7 @@ void Balancer::Spread(bool reweighed) {
     shards_.ProposeAssigned(id);
     model_version_ = 0;
   };
-  Balance(model_, std::move(readiness), skew_.weights(), {holds, on_move});
+  Balance(model_, plan_, std::move(readiness), {holds, on_move});
 }
 
 std::set<NodeId> Balancer::Recovering(const std::vector<Readiness>& readiness) const {

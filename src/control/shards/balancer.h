@@ -22,6 +22,7 @@ class Balancer {
   bool WeighShards();
   void MeasureShards();
   std::vector<Readiness> Readinesses() const;
+  void Replan(bool reweighed);
   void Spread(bool reweighed);
   // The write nodes of the shards that have yet to replay or copy their log after a fault.
   std::set<NodeId> Recovering(const std::vector<Readiness>& readiness) const;
@@ -30,6 +31,7 @@ class Balancer {
   ClusterModel& model_;
   Shards& shards_;
   SkewWatch skew_;
+  Plan plan_;
   Instant weigh_at_;
   // What Balance was last given.
   std::vector<Readiness> readiness_;

@@ -19,6 +19,8 @@ constexpr Duration kReportLife = 2 * kReportInterval + 200ms;
 constexpr Duration kRecoveredAfter = 5s;
 // Keeps a turn of the loop to some milliseconds.
 constexpr size_t kReviewsPerTurn = 256;
+// A leader that has no time for plans still drains nodes.
+constexpr Duration kLongestWaitForPlan = 1s;
 constexpr double kLeastToRead = 0.5;  // Of a backup's capacity.
 
 bool CallsForNewEpoch(const std::optional<Shard::Word>& word) {
@@ -106,13 +108,13 @@ void Shards::Open(uint32_t count, const std::vector<ShardRecord>& records) {
 void Shards::Start() {
   started_ = true;
   for (Shard& shard : shards_) shard.alive_at = runtime_.Now();
-  Tick();
+  ReviewAll();
 }
 
 void Shards::NoteAllHeard(bool cluster_is_new) {
   all_heard_ = true;
   blank_allowed_ = cluster_is_new;
-  if (!cluster_is_new || std::ranges::none_of(shards_, Unplaced)) return Tick();
+  if (!cluster_is_new || std::ranges::none_of(shards_, Unplaced)) return ReviewAll();
   LayOut(model_);
   Refine();
 }
@@ -120,7 +122,7 @@ void Shards::NoteAllHeard(bool cluster_is_new) {
 // The lease must be renewed meanwhile, so each round has its own turn of the loop.
 void Shards::Refine() {
   refining_ = RefineLayout(model_, [this](ShardId id) { return Unplaced(shards_[id]); });
-  if (!refining_) return Tick();
+  if (!refining_) return ReviewAll();
   runtime_.Count("control.layout_refined");
   runtime_.After(1ms, life_.Bind([this] { Refine(); }));
 }
@@ -147,9 +149,13 @@ bool Shards::Serves(ShardId id) const {
 }
 
 Readiness Shards::ReadinessOf(ShardId id) const {
+  return shards_[id].repaired_for == model_.version() ? ProgressOf(id) : Readiness::kChanging;
+}
+
+Readiness Shards::ProgressOf(ShardId id) const {
   const Shard& shard = shards_[id];
-  if (shard.storing || shard.record.proposal || shard.needs_epoch || shard.repaired_for != model_.version() ||
-      !Serves(id) || shard.serving()->replaying || runtime_.Now() < shard.turn_ends) {
+  if (shard.storing || shard.record.proposal || shard.needs_epoch || !Serves(id) || shard.serving()->replaying ||
+      runtime_.Now() < shard.turn_ends) {
     return Readiness::kChanging;
   }
   const ShardReport& report = *shard.serving();
@@ -169,8 +175,9 @@ bool Shards::OnReport(const Process& from, const ShardReport& report) {
     shard.repaired_for = 0;
     Request(report.shard);
   }
-  if (!shard.waiting_for().empty() || (!shard.record.proposal && shard.serving() != nullptr))
-    window_.Leave(report.shard);
+  const bool serves = !shard.record.proposal && shard.serving() != nullptr;
+  if (serves) budget_.NoteServing(report.shard);
+  if (!shard.waiting_for().empty() || (serves && shard.serving()->log_copied)) budget_.Finish(report.shard);
   return heard.known;
 }
 
@@ -233,10 +240,15 @@ void Shards::OnFinding(NodeId node) {
 
 void Shards::NoteScans(NodeId node, bool held_up) { lull_.Note(node, held_up, runtime_.Now() + kReportLife); }
 
-void Shards::Tick() {
-  if (!started_) return;
+void Shards::Tick(Duration commit_p99) {
   if (lull_.Tick(runtime_.Now())) runtime_.Count("control.lull");
-  window_.Tick(runtime_.Now());
+  budget_.Tick(commit_p99, runtime_.Now());
+  if (plan_ != nullptr && plan_->version() == model_.version()) plan_suited_at_ = runtime_.Now();
+  ReviewAll();
+}
+
+void Shards::ReviewAll() {
+  if (!started_) return;
   for (ShardId id = 0; id < shards_.size(); ++id) {
     Shard& shard = shards_[id];
     const bool quiet = !shard.record.proposal && shard.serving() != nullptr && !shard.needs_epoch && !shard.unsettled &&
@@ -337,7 +349,7 @@ void Shards::ReviewProposal(ShardId id, Shard& shard) {
                           return Names(shard.record.active->members, member.node) && !proposed.HasMember(member);
                         });
   if (!maimed && !failed && !misplaced && !left_out) return;
-  if (!window_.Admit(id, next->owner().node, Priority::kNow, runtime_.Now())) {
+  if (!Afford(id, *next, Priority::kNow)) {
     shard.repaired_for = 0;
     return runtime_.Count("control.change_put_off");
   }
@@ -373,20 +385,19 @@ void Shards::ReviewActive(ShardId id, Shard& shard) {
     shard.repaired_for = model_.version();
     return;
   }
+  const Priority priority = failed || !Serves(id) ? Priority::kNow : PriorityOf(model_, *active);
+  if (priority == Priority::kAtLeisure && plan_ != nullptr && AwaitsDrain(model_, *active)) {
+    if (AwaitsPlan()) return;
+    if (auto step = plan_->Step(model_, id); step && WithHeardParties(model_, id, *step) == step) next = std::move(step);
+  }
   if (!failed && Serves(id) && AwaitsSignOfLife(id, *next)) return;
-  const Priority priority = failed || !Serves(id) ? Priority::kNow : HasteOf(model_, *active);
   if (priority != Priority::kAtLeisure) {
     shard.mended_at = runtime_.Now();
   } else if (shard.serving()->log_copied && !shard.serving()->replaying) {
     shard.mended_at.reset();
   }
-  const bool its_turn = priority == Priority::kNow || pace_.Allows(*active, *next, priority, runtime_.Now());
-  const bool gives_way = priority == Priority::kAtLeisure && lull_.on();
-  // Those that can't give way to a scan get out of its way sooner.
-  const Priority width = lull_.on() ? Priority::kNow : priority;
-  if (!its_turn || gives_way || !window_.Admit(id, next->owner().node, width, runtime_.Now()))
+  if ((priority == Priority::kAtLeisure && lull_.on()) || !Afford(id, *next, priority))
     return runtime_.Count("control.change_put_off");
-  if (priority != Priority::kNow) TakeTurn(shard, *next, priority);
   if (unreported) runtime_.Count("control.shard_unreported");
   Propose(id, std::move(*next));
 }
@@ -455,16 +466,38 @@ std::optional<Placement> Shards::Repaired(ShardId id, bool new_epoch) const {
   return WithHeardParties(model_, id, std::move(*next));
 }
 
-void Shards::TakeTurn(Shard& shard, const Placement& next, Priority priority) {
-  const uint64_t log_bytes = runtime_.Chaos("control.long_turn") ? kGiB : shard.serving()->debt_bytes;
-  shard.turn_ends = pace_.TakeTurn(*shard.record.active, next, log_bytes, priority, runtime_.Now());
+bool Shards::AwaitsPlan() const {
+  return plan_->version() != model_.version() && runtime_.Now() - plan_suited_at_ < kLongestWaitForPlan;
+}
+
+bool Shards::Afford(ShardId id, const Placement& next, Priority priority) {
+  budget_.Finish(id);
+  const auto has_room = [&](const Placement& placement) {
+    return budget_.HasRoom(placement.owner().node, priority, runtime_.Now());
+  };
+  if (!has_room(next) || (priority != Priority::kNow && !has_room(*shards_[id].record.active))) return false;
+  Charge(id, next, priority);
+  return true;
+}
+
+void Shards::Charge(ShardId id, const Placement& next, Priority priority) {
+  Shard& shard = shards_[id];
+  Budget::Change change{.shard = id, .priority = priority, .to = next.owner().node};
+  if (priority != Priority::kNow) {
+    const Placement& active = *shard.record.active;
+    const auto follows = [&active](const Process& process) { return active.HasFollower(process); };
+    change.from = active.owner().node;
+    change.log_bytes = runtime_.Chaos("control.long_turn") ? kGiB : shard.serving()->debt_bytes;
+    change.moves_log = next.owner() != active.owner() || !std::ranges::all_of(next.members, follows) ||
+                       !std::ranges::all_of(next.backups, follows);
+  }
+  shard.turn_ends = budget_.Spend(change, runtime_.Now());
 }
 
 void Shards::ProposeAssigned(ShardId id) {
   std::optional<Placement> next = WithHeardParties(model_, id, model_.placement(id).value());
   if (!next || AwaitsSignOfLife(id, *next)) return model_.Assign(id, shards_[id].record.active.value());
-  TakeTurn(shards_[id], *next, Priority::kAtLeisure);
-  window_.Enter(id, next->owner().node, runtime_.Now());
+  Charge(id, *next, Priority::kAtLeisure);
   Propose(id, std::move(*next));
 }
 
@@ -546,7 +579,7 @@ void Shards::Activate(ShardId id) {
   shard.unsettled.reset();
   shard.Succeed(std::move(record.proposal->next));
   shard.of_active = std::exchange(shard.of_proposal, std::nullopt);
-  if (shard.serving() != nullptr) window_.Leave(id);
+  if (shard.serving() != nullptr) budget_.NoteServing(id);
   Store(id);
 }
 

@@ -8,11 +8,10 @@
 
 #include "control/health/detector.h"
 #include "control/placement/balance.h"
-#include "control/placement/pace.h"
+#include "control/shards/budget.h"
 #include "control/shards/lull.h"
 #include "control/shards/publisher.h"
 #include "control/shards/shard.h"
-#include "control/shards/window.h"
 #include "control/state/metadata_store.h"
 
 namespace tercet::control {
@@ -38,6 +37,8 @@ class Shards {
   const std::vector<Shard>& all() const { return shards_; }
   ShardEntry EntryOf(ShardId id) const;
   Readiness ReadinessOf(ShardId id) const;
+  // The same, even if it has yet to be reviewed for the latest news of the nodes.
+  Readiness ProgressOf(ShardId id) const;
   // Whether it serves by a report that is not stale.
   bool Serves(ShardId id) const;
 
@@ -55,16 +56,15 @@ class Shards {
   void OnFinding(NodeId node);
   // With each of the node's reports: whether it has a scan that changes of placement hold up.
   void NoteScans(NodeId node, bool held_up);
-  // To be called about ten times a second.
-  void Tick();
+  // To be called about ten times a second, with the commit p99 of the slowest owner.
+  void Tick(Duration commit_p99);
+  // Drains go as this plan says, and wait a little for it to be brought up to date.
+  void Follow(const Plan& plan) { plan_ = &plan; }
 
   // Proposes the placement that the fleet now has for the shard. Requires: the shard serves.
   void ProposeAssigned(ShardId id);
   // Whether the node must wait for its turn before a change that no fault forces.
-  bool Busy(NodeId node) const {
-    return lull_.on() || pace_.Busy(node, Priority::kAtLeisure, runtime_.Now()) ||
-           !window_.HasRoom(node, Priority::kAtLeisure);
-  }
+  bool Busy(NodeId node) const { return lull_.on() || !budget_.HasRoom(node, Priority::kAtLeisure, runtime_.Now()); }
   // An operator's word. It is never taken from etcd, so it ends with this leader. One that accepts a loss also ends if
   // another node goes down, since that could widen the loss.
   void Salvage(const std::vector<ShardId>& ids);
@@ -77,6 +77,7 @@ class Shards {
 
  private:
   void Refine();
+  void ReviewAll();
   void Unsettle(const KnownEpoch& trace);
   void Request(ShardId id);
   void ReviewRequested();
@@ -93,7 +94,10 @@ class Shards {
   Assurance AssuranceFor(const Shard& shard) const;
   bool AllHaveReturned(const ShardRecord& record) const;
   std::optional<Placement> Repaired(ShardId id, bool new_epoch) const;
-  void TakeTurn(Shard& shard, const Placement& next, Priority priority);
+  bool AwaitsPlan() const;
+  // Returns whether the budget lets the change begin, and then charges it.
+  bool Afford(ShardId id, const Placement& next, Priority priority);
+  void Charge(ShardId id, const Placement& next, Priority priority);
   void Propose(ShardId id, Placement next);
   void Activate(ShardId id);
   void Store(ShardId id);
@@ -104,8 +108,9 @@ class Shards {
   Publisher& publisher_;
   Detector* detector_ = nullptr;
   std::map<NodeId, std::set<ShardId>> awaiting_;
-  Pace pace_{model_};
-  Window window_;
+  Budget budget_{model_};
+  const Plan* plan_ = nullptr;
+  Instant plan_suited_at_;
   Lull lull_;
   std::vector<Shard> shards_;
   bool started_ = false;

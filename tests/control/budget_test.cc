@@ -1,4 +1,4 @@
-#include "control/placement/pace.h"
+#include "control/shards/budget.h"
 
 #include <gtest/gtest.h>
 
@@ -6,7 +6,7 @@
 
 #include "control/rig.h"
 
-namespace tercet::test::pace_test {
+namespace tercet::test::budget_test {
 namespace {
 
 // Three owners, each with 250 MiB of log.
@@ -146,16 +146,51 @@ TEST_F(Pacing, TheClusterIsNotHealthyBetweenTurns) {
   EXPECT_EQ(rig->Owned("write-4"), 16);
 }
 
-TEST(Turns, LeaveNoTraceOfNodesThatHaveGone) {
-  const control::ClusterModel fleet(2);
-  control::Pace pace(fleet);
-  Instant now;
-  for (uint64_t node = 1; node <= 100; ++node, now += 1s) {
-    const Placement placement{.members = {{.node = NodeId{node}}}};
-    pace.TakeTurn(placement, placement, kGiB, control::Priority::kAtLeisure, now);
+class Budgeting : public testing::Test {
+ protected:
+  using Priority = control::Priority;
+
+  Budgeting() { model.SetShardCount(1024); }
+
+  // Each at an owner of its own. Returns how many began.
+  size_t BeginAll(Priority priority) {
+    size_t begun = 0;
+    for (; next < 1024 && budget.HasRoom(NodeId{next}, priority, now); ++next, ++begun)
+      budget.Spend({next, priority, NodeId{next}, NodeId{next}}, now);
+    return begun;
   }
-  EXPECT_EQ(pace.turns_remembered(), 1);
+  void PassSecond(Duration commit_p99) { budget.Tick(commit_p99, now += 1s); }
+
+  control::ClusterModel model{2};
+  control::Budget budget{model};
+  Instant now;
+  ShardId next = 0;
+};
+
+TEST_F(Budgeting, AChangeAtLeisureKeepsItsPlaceUntilItsLogIsCopiedAndDelaysNoRepair) {
+  EXPECT_EQ(BeginAll(Priority::kAtLeisure), 64);
+  budget.NoteServing(0);
+  EXPECT_EQ(BeginAll(Priority::kAtLeisure), 0);
+  budget.Finish(0);
+  EXPECT_EQ(BeginAll(Priority::kAtLeisure), 1);
+  EXPECT_EQ(BeginAll(Priority::kSoon), 1024 - 65);
+}
+
+TEST_F(Budgeting, PlacesHalveWhileCommitsTakeTwiceAsLongAsBefore) {
+  PassSecond(40ms);
+  for (const auto& [p99, places] :
+       {std::pair(70ms, 64), {90ms, 32}, {90ms, 16}, {90ms, 8}, {90ms, 8}, {70ms, 16}, {70ms, 32}}) {
+    budget.Spend({}, now);
+    PassSecond(p99);
+    EXPECT_EQ(budget.places(), places);
+  }
+}
+
+TEST_F(Budgeting, NodesThatHaveGoneLeaveNoTrace) {
+  BeginAll(Priority::kSoon);
+  for (int i = 0; i < 5; ++i) PassSecond(1ms);
+  EXPECT_EQ(budget.nodes_remembered(), 0);
 }
 
 }  // namespace
-}  // namespace tercet::test::pace_test
+}  // namespace tercet::test::budget_test
