@@ -11,6 +11,9 @@ namespace {
 constexpr Duration kLeastPatience = 1s;
 constexpr Duration kStrangerDeadline = 5s;
 constexpr Duration kIdleAfter = 60s;
+// In a large cluster each node asks all machines for the time in turn, and would soon have a link to each. This
+// outlasts the gap between two questions to those that it asks for a vote.
+constexpr Duration kErrandIdleAfter = 7s;
 constexpr size_t kLongFrameBytes = 256 * kKiB;
 
 }  // namespace
@@ -23,6 +26,7 @@ Link::Link(const Local& local, Owner& owner, std::unique_ptr<Stream> stream, con
       address_(address),
       handshake_(std::make_unique<Handshake>(local, dial)),
       dialled_(dial.has_value()) {
+  local_.runtime.Count("peer.link_opened");
   stream_->SetHandler(this);
   if (dialled_) stream_->Write(handshake_->TakeOutput());
 }
@@ -35,6 +39,7 @@ void Link::Send(const FrameHeader& header, std::span<const Bytes> body) {
     Close({Code::kOverloaded, "it takes messages more slowly than they are sent"});
     return;
   }
+  if (header.kind <= Kind::kFailure) ++carried_;
   pulse_.OnSent(header.kind);
   stream_->Write(RawBytes(header));
   for (const Bytes& part : body) stream_->WriteShared(part);
@@ -55,7 +60,7 @@ void Link::Tick(bool watched, bool late) {
     Close({Code::kTimeout, "it went silent"});
   } else if (const auto due = pulse_.Due(watched)) {
     Signal(*due);
-  } else if (pulse_.idle_ticks() <= std::max(PatienceTicks(), local_.Ticks(kIdleAfter))) {
+  } else if (pulse_.idle_ticks() <= std::max(PatienceTicks(), local_.Ticks(IdleAfter()))) {
     return;
   } else if (std::exchange(retired_, true)) {
     local_.runtime.Count("peer.idle_link_closed");
@@ -64,6 +69,11 @@ void Link::Tick(bool watched, bool late) {
     // Closing takes two steps, so that a message that crosses the first is not lost.
     Signal(Kind::kRetire);
   }
+}
+
+Duration Link::IdleAfter() const {
+  if (!local_.crowded || carried_ != 2 || !answered_) return kIdleAfter;
+  return retired_ ? Duration() : kErrandIdleAfter;
 }
 
 int64_t Link::PatienceTicks() const {
@@ -106,6 +116,7 @@ void Link::Close(const Error& why) {
   if (!open()) return;
   const auto self = shared_from_this();
   stream_.reset();
+  local_.runtime.Count("peer.link_closed");
   owner_->OnLost(*this, why);
 }
 
@@ -174,6 +185,8 @@ void Link::TakeFrames(const Bytes& buffer, std::string_view& input) {
 
 void Link::TakeFrame(const FrameHeader& header, const Bytes& body) {
   if (header.kind <= Kind::kFailure) {
+    ++carried_;
+    answered_ = header.kind == Kind::kReply;
     owner_->OnFrame(*this, header, body);
   } else if (header.kind == Kind::kMark) {
     Send({.kind = Kind::kEcho, .call = header.call}, {});

@@ -75,6 +75,8 @@ class Link final : public StreamHandler, public std::enable_shared_from_this<Lin
   void TakeFrame(const FrameHeader& header, const Bytes& body);
   void SendProof(std::string proof);
   void Signal(Kind kind) { Send({.kind = kind}, {}); }
+  // Short for a link that has served for one question, on a node with many peers.
+  Duration IdleAfter() const;
   int64_t PatienceTicks() const;
 
   const Local& local_;
@@ -89,6 +91,8 @@ class Link final : public StreamHandler, public std::enable_shared_from_this<Lin
   bool long_reply_arriving_ = false;
   size_t unconsumed_ = 0;
   int64_t handshake_ticks_ = 0;
+  uint64_t carried_ = 0;   // Messages, requests and replies, both ways.
+  bool answered_ = false;  // The last that came was a reply.
   bool shaken_ = false;  // The handshake has finished.
   bool dialled_;
   bool retired_ = false;

@@ -28,6 +28,7 @@ struct Local {
   std::string admin_key;
   std::vector<std::string> admins;
   char desk = 0;
+  bool crowded = false;  // It has lately dealt with more peers than it should keep links to.
 
   int64_t Ticks(Duration duration) const { return std::max<int64_t>(duration / tick, 1); }
   bool SameCluster(uint64_t other) const { return cluster == 0 || other == 0 || cluster == other; }

@@ -31,6 +31,8 @@ class Peers::Impl {
  private:
   friend class Peers;
 
+  static constexpr size_t kFewPeers = 48;
+
   std::optional<peer::Destination> Locate(NodeId node) {
     if (const auto alias = aliases_.find(node); alias != aliases_.end()) return peer::Destination{alias->second, {}};
     auto address = directory_ ? directory_(node) : std::nullopt;
@@ -74,6 +76,7 @@ class Peers::Impl {
   void Tick() {
     const Instant now = runtime_.Now();
     const bool late = now - std::exchange(ticked_at_, now) > board_.local.tick * 3 / 2;
+    board_.local.crowded = contacts_.size() > kFewPeers;
     lobby_.Tick();
     for (auto entry = contacts_.begin(); entry != contacts_.end();) {
       Contact& contact = entry->second;

@@ -24,8 +24,6 @@ constexpr int kDelaysPerWait = 4;
 constexpr Duration kLongestProbe = kReportInterval;
 // The balancer evens out anything above this.
 constexpr double kFairLoad = 1.1;
-// Loops that are so busy have no room for another's share.
-constexpr double kBusyLoop = 0.7;
 // A CPU quota stops a busy process for under 100 ms at a time.
 constexpr Duration kMostIdleOfLoad = 150ms;
 // Half the work would not bring a loop that is this late under kLeastHarm.
@@ -82,6 +80,7 @@ bool Harms(Duration wait, Duration usual) {
 Relief JudgeRelief(const ReliefFacts& facts) {
   const auto [cause, delay, usual, idle] = facts.slowness;
   if (!facts.slowness) return Relief::kSound;
+  if (facts.overload && (cause != HealthFault::kSlowCpu || idle < kMostIdleOfLoad)) return Relief::kBusy;
   // Replays and listings take turns with requests, so alone they make no loop hopelessly late.
   const bool burdened = (facts.gained && delay < kHopelessDelay) || facts.load > kFairLoad ||
                         (cause == HealthFault::kSlowCpu && facts.peers_busy > kBusyLoop);

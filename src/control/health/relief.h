@@ -7,11 +7,10 @@
 //
 //  1. Clients are harmed. They wait for it for over 100 ms, and far longer than for its peers.
 //  2. The cause is its own. A probe of its loop, link or disk stands out as far, and accounts for the wait. An owner
-//  that
-//     waits for a slow member or holder has no such probe.
+//     that waits for a slow member or holder has no such probe.
 //  3. Load does not explain that. A node that does more than its peers, or has just gained shards, is left to the
 //     balancer, and so is a late loop among busy ones. That ends only where it stands idle for longer than load makes
-//     it.
+//     it. While work stops the loops of several owners, every probe waits for some loop, so only idle stalls count.
 //  4. The harm has lasted for long enough to outweigh a move: from 10 s at 100 ms down to 2 s.
 //  5. Half of its role is left, no other relief has yet to show that it helps, and none has lately failed to.
 
@@ -23,6 +22,9 @@
 #include "cluster/report.h"
 
 namespace tercet::control {
+
+// Loops that are so busy have no room for another's share.
+inline constexpr double kBusyLoop = 0.7;
 
 // What a request meets at a node, by the node's probes.
 struct Delays {
@@ -66,6 +68,7 @@ struct ReliefFacts {
   Duration harmed_for{};  // For how long Harms has held of those two.
   double load = 1;        // Against its peers'.
   double peers_busy = 0;  // The share of the time that their loops work.
+  bool overload = false;  // Work has lately stopped the loops of several owners.
   bool gained = false;    // It had just gained shards when it turned slow.
   bool spared = true;     // Half of its role is sound without it.
   bool relieved = false;  // It lacks a part of its share already.

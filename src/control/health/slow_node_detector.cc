@@ -31,6 +31,8 @@ constexpr int kVotesPerCommit = 3;
 constexpr Duration kLateRoundTrip = 10ms;
 // Replays, copies of logs and listings of tags follow a gain of shards.
 constexpr Duration kWorkingIn = 30s;
+// An overload stops the loops of this part of the owners, and never of just one.
+constexpr size_t kOwnersForEachSwamped = 4;
 // Figures swing, and a stalling node serves in bursts, so a spell of slowness, harm or traffic outlasts such a gap.
 constexpr Duration kSpellGap = 1500ms;
 // Nodes measure and report at different moments, so one is always the first to tell of a spell that they all have.
@@ -190,6 +192,27 @@ SlowNodeDetector::Patient SlowNodeDetector::Admit(const Node& node) {
   return patient;
 }
 
+// A loop that work stops for long passes for a crash, so a busy owner that is found down counts too. If it has really
+// died, its heirs now have its work.
+void SlowNodeDetector::NoteOverload() {
+  const Instant now = runtime_.Now();
+  size_t owners = 0;
+  size_t swamped = 0;
+  for (const auto& [id, node] : roster_.nodes()) {
+    if (node.info().role != Role::kWrite) continue;
+    Chart& chart = ChartOf(node);
+    const Vitals& vitals = node.report.load.vitals;
+    const Detector::Finding& finding = detector_.Of(id);
+    const bool down = finding.health == Detector::Health::kDown;
+    const bool stopped = down || FromMicroseconds(vitals.stalls.longest_us) >= kReportInterval;
+    if (stopped && static_cast<double>(vitals.loop_busy_percent) / 100 > kBusyLoop)
+      chart.swamped_until = (down ? finding.since : now) + kWorkingIn;
+    swamped += now < chart.swamped_until ? 1 : 0;
+    owners += !down || now < chart.swamped_until ? 1 : 0;
+  }
+  overload_ = swamped > 1 && swamped * kOwnersForEachSwamped >= owners;
+}
+
 void SlowNodeDetector::NoteGains(const Node& node, Chart& chart) {
   const Instant now = runtime_.Now();
   const Worker& worker = model_.Of(node.id());
@@ -246,6 +269,7 @@ void SlowNodeDetector::Tick() {
     disk_waits.push_back(FromMicroseconds(std::max(vitals.disk_wait_us, vitals.disk_delay_us)));
   }
   laid_out_ = laid_out;
+  NoteOverload();
   UpdateUsual(usual_disk_wait_, Median(std::move(disk_waits)), elapsed);
 
   Survey(all, elapsed, norm_of_all_);
@@ -401,6 +425,7 @@ ReliefFacts SlowNodeDetector::FactsOf(const Patient& patient, const Norm& norm, 
                     .wait = node.info().role == Role::kWrite ? patient.wait : Duration(),
                     .usual_wait = norm.wait,
                     .peers_busy = norm.busy,
+                    .overload = overload_,
                     .relieved = !chart.duties.full(),
                     .restraint = trial_.restraint()};
   if (facts.slowness && !Harms(facts.wait, facts.usual_wait)) {
@@ -445,7 +470,7 @@ bool SlowNodeDetector::TakeVotesOfTrailer(const Patient& patient, Norm& norm, bo
   const Instant now = runtime_.Now();
   Chart& chart = *patient.chart;
   if (patient.node->info().role != Role::kBackup || now >= chart.trailing_until || !spared) return false;
-  if (chart.duties.full() && (norm.trailing > 0 || trial_.restraint() != Restraint::kNone)) return false;
+  if (chart.duties.full() && (norm.trailing > 0 || overload_ || trial_.restraint() != Restraint::kNone)) return false;
   ++norm.trailing;
   chart.duties.Cut(now, true);
   return true;
@@ -465,7 +490,7 @@ void SlowNodeDetector::RationDuties(const Patient& patient, Norm& norm, const st
   const double share = chart.duties.share();
   // A node that is back from an outage has lost its duties already, so it costs nothing to keep them away.
   const unsigned outages = detector_.Of(node.id()).outages;
-  const bool bad_return = cause == HealthFault::kSlowLink && (Unproven(node) || (outages > 1 && NewlyBack(node.id())));
+  const bool bad_return = cause == HealthFault::kSlowLink && !overload_ && (Unproven(node) || (outages > 1 && NewlyBack(node.id())));
   // So has one whose late loop passed for a crash. It harms nobody now, but would as soon as it got a shard back.
   const bool would_harm = node.info().role == Role::kWrite && chart.shards == 0 && cause == HealthFault::kSlowCpu &&
                           diagnosis.relief == Relief::kNoHarm && Harms(facts.slowness.delay, facts.usual_wait);
@@ -485,7 +510,7 @@ void SlowNodeDetector::RationDuties(const Patient& patient, Norm& norm, const st
   const bool trails = TakeVotesOfTrailer(patient, norm, facts.spared);
 
   // A loop that is late with work is no health fault.
-  if (facts.slowness && (cause != HealthFault::kSlowCpu || diagnosis.relief != Relief::kBusy)) {
+  if (facts.slowness && ((cause != HealthFault::kSlowCpu && !overload_) || diagnosis.relief != Relief::kBusy)) {
     if (!chart.slow_since && norm.sound > 0) --norm.sound;
     chart.slow_since = chart.slow_since.value_or(chart.usual_at);
     chart.named_until = now + kSpellGap;
@@ -551,7 +576,7 @@ void SlowNodeDetector::RationFiles(const Patient& patient, const Norm& norm) {
   } else if (!behind && !weak) {
     const bool link_broken = cut_off && diagnosis.health_fault == HealthFault::kSlowLink;
     link_broken ? chart.files.Hold(now) : chart.files.Climb(now);
-  } else if (catching_up || now - norm.files_tight_at < kFilePace.step) {
+  } else if (catching_up || overload_ || now - norm.files_tight_at < kFilePace.step) {
     // The last moves must have had time to tell. A newcomer has room only until its share reaches it.
     chart.files.Hold(now);
   } else {

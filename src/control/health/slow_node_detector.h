@@ -88,6 +88,7 @@ class SlowNodeDetector {
     Instant full_until;
     Instant trailing_until;
     Instant probation_until;
+    Instant swamped_until;  // Work has lately stopped its loop.
     uint64_t outage_link_delay_us = 0;  // The most that it reported in its last outage.
   };
   struct Patient {
@@ -119,6 +120,7 @@ class SlowNodeDetector {
   Patient Admit(const Node& node);
   void CheckAbility(const Patient& patient);
   void Survey(const std::vector<Patient>& patients, Duration elapsed, Norm& norm);
+  void NoteOverload();
   void NoteGains(const Node& node, Chart& chart);
   // The sum that a ReliefTrial goes by. It leaves out other owners that were slow before the relief of `node`.
   Duration Harm(const std::vector<Patient>& owners, NodeId node, Instant relieved_at) const;
@@ -146,6 +148,7 @@ class SlowNodeDetector {
   ReliefTrial trial_;
   Duration usual_disk_wait_{};
   Duration surge_{};       // How late the loops of the busiest role run, of those that have several nodes.
+  bool overload_ = false;  // As in ReliefFacts.
   bool laid_out_ = false;  // Shards had owners at the last tick.
   Instant ticked_at_;
 };

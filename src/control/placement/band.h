@@ -30,10 +30,10 @@ inline Band BandAround(double share, Role role, Duty duty, size_t nodes) {
   constexpr double kOwnersExcess = 0.05;  // The fullest owner bounds the cluster's writes.
   constexpr double kStandbySlack = 0.25;  // Its load is light.
   const bool standby = role == Role::kWrite && duty == Duty::kMember;
-  const double below = standby ? kStandbySlack : nodes > kFewNodes ? kSlack : 0;
-  const double above = duty == Duty::kOwner ? std::min(below, kOwnersExcess) : below;
-  return {std::floor(share + kRoundingError) - std::floor(share * below),
-          std::ceil(share - kRoundingError) + std::floor(share * above)};
+  const double slack = std::floor(share * (standby ? kStandbySlack : nodes > kFewNodes ? kSlack : 0));
+  const double high = std::ceil(share - kRoundingError) + slack;
+  return {std::floor(share + kRoundingError) - slack,
+          duty == Duty::kOwner ? std::min(high, std::ceil(share * (1 + kOwnersExcess))) : high};
 }
 
 }  // namespace tercet::control

@@ -24,6 +24,8 @@ constexpr double kBesideBackup = 4;
 constexpr double kAnotherMove = 8;
 constexpr double kChangesAnyway = 2;  // The move costs no epoch of its own.
 
+bool X(int bit) { static const int x = getenv("X") ? atoi(getenv("X")) : 0; return (x & bit) != 0; }
+constexpr double kWorthGathering = 0.5;
 }  // namespace
 
 Leveller::Leveller(Round& round, Role role, Duty duty, const std::vector<double>& weights)
@@ -54,11 +56,12 @@ bool Leveller::Takes(const Worker& worker) const {
 }
 
 bool Leveller::Level() {
+  const size_t before = round_.moves();
   for (auto& [id, node] : nodes_) {
     if (node.load >= node.band.low) continue;
-    // An owner that takes shards at all takes its whole share, or one that returns would leave scraps with its heirs.
-    const bool fills = duty_ == Duty::kOwner && weights_.empty();
-    const double goal = fills ? std::floor(node.share + kRoundingError) : node.band.low;
+    // A node that takes shards at all takes its whole share, or one that returns would leave scraps with its heirs.
+    const bool fills = (duty_ == Duty::kOwner || (X(16) && duty_ == Duty::kMember)) && weights_.empty() && !few();
+    const double goal = fills ? node.share - kRoundingError : node.band.low;
     while (!round_.full() && node.takes && node.load < goal && Feed(node)) {
     }
   }
@@ -66,6 +69,7 @@ bool Leveller::Level() {
     while (!round_.full() && node.load > node.band.high && Relieve(node)) {
     }
   }
+  if (!waiting_ && round_.moves() == before) Gather();
   return !waiting_;
 }
 
@@ -76,8 +80,10 @@ bool Leveller::Helps(double weight, const Node& from, const Node& to) const {
   return to.pressure(weight) + noise < from.pressure();
 }
 
-bool Leveller::Unready(const Node& node) const {
-  return !std::ranges::all_of(node.worker->shards(duty_), [this](ShardId id) { return round_.Ready(id, duty_); });
+bool Leveller::GivesLater(const Node& from, const Node& to) const {
+  return std::ranges::any_of(from.worker->shards(duty_), [&](ShardId id) {
+    return !round_.Ready(id, duty_) && round_.Suits({id, duty_, from.worker, to.worker});
+  });
 }
 
 bool Leveller::Feed(Node& to) {
@@ -86,12 +92,12 @@ bool Leveller::Feed(Node& to) {
     return false;
   }
   // What a node gave from its own share it would later have to get back.
-  const bool surplus_later = std::ranges::any_of(nodes_ | std::views::values, [this](const Node& node) {
-    return node.share > 0 && node.load > node.band.high && Unready(node);
+  const bool surplus_later = std::ranges::any_of(nodes_ | std::views::values, [&](const Node& node) {
+    return node.share > 0 && node.load > node.band.high && GivesLater(node, to);
   });
   std::vector<Option> options;
   for (auto& [id, from] : nodes_) {
-    if (!Helps(0, from, to) || (surplus_later && from.load <= from.share)) continue;
+    if (!Helps(0, from, to) || ((surplus_later || to.load >= to.band.low) && from.load <= from.share)) continue;
     for (const ShardId shard : from.worker->shards(duty_)) options.push_back({shard, &from, &to});
   }
   return MakeBest(options);
@@ -193,6 +199,36 @@ bool Leveller::Make(const Option& option) {
   option.to->load += Weight(option.shard);
   option.to->takes = Takes(*option.to->worker);
   return true;
+}
+
+bool Leveller::MayGather(const Option& option) const {
+  const auto& [shard, from, to] = option;
+  const Harm harm = HarmOf(option);
+  if (HoldsFiles(duty_)) return harm == Harm::kBringsBackFiles && Helps(1, *from, *to);
+  return harm != Harm::kLeavesBand && (duty_ == Duty::kMember || Helps(Weight(shard), *from, *to));
+}
+
+void Leveller::Gather() {
+  if (few() || !X(1 << static_cast<int>(duty_))) return;
+  for (auto& [id, from] : nodes_) {
+    for (const ShardId shard : std::set(from.worker->shards(duty_))) {
+      if (!round_.full() && round_.Ready(shard, duty_)) Gather(shard, from);
+    }
+  }
+}
+
+void Leveller::Gather(ShardId shard, Node& from) {
+  const Partners partners = PartnersOf(round_.PlacementOf(shard), duty_);
+  std::vector<std::pair<double, Node*>> takers;
+  for (Node* to : Near(shard)) {
+    const Option option{shard, &from, to};
+    const double change = TieChange(partners, *from.worker, *to->worker);
+    const double least_gain = HoldsFiles(duty_) ? kRoundingError : kWorthGathering - kRoundingError;
+    if (-change > least_gain && MayGather(option) && round_.Allows(MoveOf(option))) takers.emplace_back(change, to);
+  }
+  if (takers.empty()) return;
+  const Option best{shard, &from, std::ranges::min_element(takers, {}, &std::pair<double, Node*>::first)->second};
+  if (!round_.Holds(MoveOf(best))) Make(best);
 }
 
 }  // namespace tercet::control

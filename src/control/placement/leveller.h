@@ -47,12 +47,15 @@ class Leveller {
   bool Feed(Node& to);
   bool Relieve(Node& from);
   std::vector<Node*> Near(ShardId shard);
-  bool Unready(const Node& node) const;
+  bool GivesLater(const Node& from, const Node& to) const;
   Harm HarmOf(const Option& option) const;
   double TieChange(const Partners& partners, const Worker& from, const Worker& to) const;
   double Cost(const Option& option) const;
   bool MakeBest(const std::vector<Option>& options);
   bool Make(const Option& option);
+  void Gather();
+  void Gather(ShardId shard, Node& from);
+  bool MayGather(const Option& option) const;
 
   Round& round_;
   Duty duty_;

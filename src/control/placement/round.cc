@@ -38,10 +38,11 @@ bool Round::Allows(const Move& move) const {
   const bool returns = readiness_[move.shard] == Readiness::kCopyingFiles && model_.OnceHeld(move.shard, move.to->id());
   // A shard would wait for ever for a node that can't catch up.
   const bool rescue = Rescues(move) && readiness_[move.shard] != Readiness::kChanging;
-  if (!(Ready(move.shard, move.duty) || returns || rescue) || !move.to->sound() || move.to == move.from ||
-      model_.Capacity(*move.to, move.duty) == 0) {
-    return false;
-  }
+  return (Ready(move.shard, move.duty) || returns || rescue) && Suits(move);
+}
+
+bool Round::Suits(const Move& move) const {
+  if (!move.to->sound() || move.to == move.from || model_.Capacity(*move.to, move.duty) == 0) return false;
   const Placement& placement = PlacementOf(move.shard);
   const Process& to = move.to->process;
   const MachineId machine = to.machine;

@@ -56,7 +56,9 @@ class Round {
 
   // Whether the shard has caught up enough for this duty to move.
   bool Ready(ShardId shard, Duty duty) const;
-  // Whether the shard is ready and the rules about zones and standbys let it go there.
+  // Whether the rules about zones and standbys let the shard go there.
+  bool Suits(const Move& move) const;
+  // Whether they do, and it is ready.
   bool Allows(const Move& move) const;
   // Whether the brake puts the move off.
   bool Holds(const Move& move) const;
