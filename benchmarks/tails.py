@@ -57,6 +57,15 @@ def slow_down(rig: Rig, seconds: float) -> None:
         time.sleep(seconds)
 
 
+def freeze(rig: Rig, seconds: float) -> None:
+    pid = rig.cluster.node(VICTIM)["pid"]
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        time.sleep(seconds)
+    finally:
+        os.kill(pid, signal.SIGKILL)
+
+
 def lose_zone(rig: Rig, _: float) -> None:
     zone = rig.cluster.node(VICTIM)["zone"]
     for node in rig.cluster.nodes():
@@ -68,6 +77,7 @@ EVENTS: dict[str, Callable[[Rig, float], Any]] = {
     "none": lambda rig, _: None,
     "stutter": take_turns_to_stutter,
     "kill": lambda rig, _: rig.cluster.kill(VICTIM),
+    "freeze": freeze,
     "zone": lose_zone,
     "join": lambda rig, _: rig.add("write"),
     "drain": lambda rig, _: rig.cluster.run("remove", VICTIM),

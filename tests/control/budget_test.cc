@@ -1,4 +1,4 @@
-#include "control/shards/budget.h"
+#include "control/shards/change_budget.h"
 
 #include <gtest/gtest.h>
 
@@ -162,7 +162,7 @@ class Budgeting : public testing::Test {
   void PassSecond(Duration commit_p99) { budget.Tick(commit_p99, now += 1s); }
 
   control::ClusterModel model{2};
-  control::Budget budget{model};
+  control::ChangeBudget budget{model};
   Instant now;
   ShardId next = 0;
 };

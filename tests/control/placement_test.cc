@@ -165,7 +165,7 @@ TEST_F(AnyConditions, GiveLawfulPlacementsThatComeToRest) {
   for (unsigned seed = 0; seed < 3000 && !HasFailure(); ++seed) Try(seed, 1, seed % 2 * (seed % 5));
 }
 
-TEST_F(AnyConditions, ComeToRestAlsoWhereSharesHaveBands) {
+TEST_F(AnyConditions, ComeToRestAlsoWhereShardsAreGathered) {
   for (unsigned seed = 1200; seed < 1300 && !HasFailure(); ++seed) Try(seed, 8, seed % 2 * (seed % 5));
 }
 

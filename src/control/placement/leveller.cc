@@ -23,9 +23,10 @@ constexpr double kOverlap = 3;      // More than a new owner and a new merger.
 constexpr double kBesideBackup = 4;
 constexpr double kAnotherMove = 8;
 constexpr double kChangesAnyway = 2;  // The move costs no epoch of its own.
-
-bool X(int bit) { static const int x = getenv("X") ? atoi(getenv("X")) : 0; return (x & bit) != 0; }
+// The least gain for which an owner or a standby moves for the sake of peers alone. So the last few shards of a batch
+// follow the rest, but the batches that heirs have taken over stay.
 constexpr double kWorthGathering = 0.5;
+
 }  // namespace
 
 Leveller::Leveller(Round& round, Role role, Duty duty, const std::vector<double>& weights)
@@ -59,8 +60,8 @@ bool Leveller::Level() {
   const size_t before = round_.moves();
   for (auto& [id, node] : nodes_) {
     if (node.load >= node.band.low) continue;
-    // A node that takes shards at all takes its whole share, or one that returns would leave scraps with its heirs.
-    const bool fills = (duty_ == Duty::kOwner || (X(16) && duty_ == Duty::kMember)) && weights_.empty() && !few();
+    // An owner that takes shards at all takes its whole share, or one that returns would leave scraps with its heirs.
+    const bool fills = duty_ == Duty::kOwner && weights_.empty() && !few();
     const double goal = fills ? node.share - kRoundingError : node.band.low;
     while (!round_.full() && node.takes && node.load < goal && Feed(node)) {
     }
@@ -209,7 +210,7 @@ bool Leveller::MayGather(const Option& option) const {
 }
 
 void Leveller::Gather() {
-  if (few() || !X(1 << static_cast<int>(duty_))) return;
+  if (few()) return;
   for (auto& [id, from] : nodes_) {
     for (const ShardId shard : std::set(from.worker->shards(duty_))) {
       if (!round_.full() && round_.Ready(shard, duty_)) Gather(shard, from);

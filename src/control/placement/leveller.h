@@ -12,7 +12,7 @@ namespace tercet::control {
 // Brings the nodes of a role into their band for one duty, which follows their capacity, by the moves that leave them
 // the fewest peers.
 //
-// The moves end: each lowers the fuller of its two nodes.
+// The moves end: each either brings nodes nearer to their shares, or leaves them as near and loosens their ties.
 class Leveller {
  public:
   // `weights` as for Plan.
@@ -53,6 +53,7 @@ class Leveller {
   double Cost(const Option& option) const;
   bool MakeBest(const std::vector<Option>& options);
   bool Make(const Option& option);
+  // Moves shards to nodes that have their like already, where that costs no evenness.
   void Gather();
   void Gather(ShardId shard, Node& from);
   bool MayGather(const Option& option) const;

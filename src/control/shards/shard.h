@@ -41,7 +41,7 @@ struct Shard {
   Instant proposed_at;
   std::optional<Instant> was_stuck_at;  // When a proposal last replaced an owner's word of what it waits for.
   uint64_t repaired_for = 0;            // The version of the fleet that the placement is known to suit.
-  Instant turn_ends;                    // Of its last change. See Budget.
+  Instant turn_ends;                    // Of its last change. See ChangeBudget.
   std::optional<Instant> mended_at;     // When a fault last called for a change, unless it is known to be over.
 
   // The active owner's report, if that says that it serves.

@@ -482,7 +482,7 @@ bool Shards::Afford(ShardId id, const Placement& next, Priority priority) {
 
 void Shards::Charge(ShardId id, const Placement& next, Priority priority) {
   Shard& shard = shards_[id];
-  Budget::Change change{.shard = id, .priority = priority, .to = next.owner().node};
+  ChangeBudget::Change change{.shard = id, .priority = priority, .to = next.owner().node};
   if (priority != Priority::kNow) {
     const Placement& active = *shard.record.active;
     const auto follows = [&active](const Process& process) { return active.HasFollower(process); };

@@ -8,7 +8,7 @@
 
 #include "control/health/detector.h"
 #include "control/placement/balance.h"
-#include "control/shards/budget.h"
+#include "control/shards/change_budget.h"
 #include "control/shards/lull.h"
 #include "control/shards/publisher.h"
 #include "control/shards/shard.h"
@@ -108,7 +108,7 @@ class Shards {
   Publisher& publisher_;
   Detector* detector_ = nullptr;
   std::map<NodeId, std::set<ShardId>> awaiting_;
-  Budget budget_{model_};
+  ChangeBudget budget_{model_};
   const Plan* plan_ = nullptr;
   Instant plan_suited_at_;
   Lull lull_;

@@ -15,6 +15,7 @@ int main(int argc, char** argv) {
   app.add_option("--machines", options.machines)->check(CLI::Range(20, 10'000));
   app.add_option("--nodes-per-machine", options.nodes_per_machine)->check(CLI::Range(1, 64));
   app.add_option("--shards", options.shards, "A power of two");
+  app.add_option("--idle-seconds", options.idle_seconds, "Before links are counted");
   app.add_option("--single-failures", options.single_failures, "Machines that lose power one by one");
   app.add_option("--lost-at-once", options.lost_at_once, "Machines that lose power together");
   app.add_option("--replaced", options.replaced, "Nodes that are then removed, and made up for by new ones");
@@ -40,6 +41,8 @@ int main(int argc, char** argv) {
                                        {"healthy_ms", figures->until_healthy / std::chrono::milliseconds(1)},
                                        {"mean_peers", figures->peers.mean},
                                        {"most_peers", figures->peers.most},
+                                       {"mean_links", figures->links.mean},
+                                       {"most_links", figures->links.most},
                                        {"mean_peers_after_faults", figures->peers_after_faults.mean},
                                        {"most_peers_after_faults", figures->peers_after_faults.most},
                                        {"replaced", options.replaced},

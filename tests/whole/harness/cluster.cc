@@ -134,6 +134,7 @@ std::string Cluster::Add(Role role) {
 Result<> Cluster::Start(const std::string& name) {
   Member& member = members_.at(name);
   Runtime& runtime = member.host->Boot();
+  member.runtime = &runtime;
   const auto own = [&member](auto process) { member.host->Own(std::move(process)); };
   Result<> started;
   if (member.role) {

@@ -56,6 +56,8 @@ class Cluster {
   sim::World& world() { return world_; }
   sim::FakeEtcd& etcd() { return etcd_; }
   // For faults: host("write-1").CutPower(), host("merge-1").drive().Wipe().
+  // Of its latest process.
+  const Counters& CountersOf(const std::string& name) const { return members_.at(name).runtime->counters(); }
   sim::Host& host(const std::string& name) { return *members_.at(name).host; }
   // Null while it does not run.
   Node* node(const std::string& name);
@@ -144,6 +146,7 @@ class Cluster {
     bool retired = false;
     uint16_t port = 6380;
     std::vector<std::string> places;
+    const Runtime* runtime = nullptr;  // Of its latest process.
   };
 
   std::string Enroll(std::optional<Role> role);

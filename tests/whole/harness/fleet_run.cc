@@ -75,7 +75,7 @@ class FleetRun {
 
   void Idle() {
     sim::World& world = cluster_.world();
-    world.RunFor(kIdleFor);
+    world.RunFor(1s * options_.idle_seconds);
     const uint64_t frames = world.counter("peer.frame_sent");
     const uint64_t commits = cluster_.etcd().commits();
     world.RunFor(kIdleFor);
@@ -84,6 +84,8 @@ class FleetRun {
     figures_.idle_frames = static_cast<double>(world.counter("peer.frame_sent") - frames) / nodes / Seconds(kIdleFor);
     figures_.idle_etcd_writes = cluster_.etcd().commits() - commits;
     figures_.peers = CountPeers();
+    figures_.links = CountLinks(cluster_);
+    Say(fmt::format("{:.1f} links a node, at most {}", figures_.links.mean, figures_.links.most));
     Say(fmt::format("idle: {:.0f} frames a node and second; {} etcd writes", figures_.idle_frames,
                     figures_.idle_etcd_writes));
   }
@@ -242,6 +244,18 @@ class FleetRun {
 };
 
 }  // namespace
+
+PeerCount CountLinks(const Cluster& cluster) {
+  const std::vector<std::string> names = cluster.Nodes();
+  PeerCount count;
+  for (const std::string& name : names) {
+    Counters counters = cluster.CountersOf(name);
+    const size_t links = counters["peer.link_opened"] - counters["peer.link_closed"];
+    count.mean += static_cast<double>(links) / static_cast<double>(names.size());
+    count.most = std::max(count.most, links);
+  }
+  return count;
+}
 
 Result<FleetFigures> RunFleet(const FleetOptions& options) { return FleetRun(options).Run(); }
 

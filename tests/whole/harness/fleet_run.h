@@ -13,6 +13,7 @@ struct FleetOptions {
   uint32_t machines = 1000;  // Two fifths write, one fifth merges and two fifths back up.
   uint32_t nodes_per_machine = 4;
   uint32_t shards = 4096;
+  uint32_t idle_seconds = 2;  // Before links and idle traffic are counted.
   uint32_t single_failures = 10;  // Machines that lose power one by one, each for a few seconds.
   uint32_t lost_at_once = 50;
   uint32_t replaced = 0;  // Nodes that are removed, five at a time, and made up for by new ones.
@@ -24,10 +25,14 @@ struct PeerCount {
   size_t most = 0;
 };
 
+class Cluster;
+PeerCount CountLinks(const Cluster& cluster);
+
 // Times are simulated.
 struct FleetFigures {
   Duration until_healthy{};
   PeerCount peers;
+  PeerCount links;  // Open connections to nodes and controllers.
   PeerCount peers_after_faults;
   PeerCount peers_after_replacements;
   double idle_frames = 0;  // For each node and second.

@@ -26,7 +26,7 @@ Priority PriorityOf(const ClusterModel& model, const Placement& active);
 //  - No owner has thousands under way. It would be too busy to be heard, and its fall would set off thousands more.
 //
 // A fault never waits for a change at leisure. See journal/one-plan.md.
-class Budget {
+class ChangeBudget {
  public:
   struct Change {
     ShardId shard = 0;
@@ -37,7 +37,7 @@ class Budget {
     bool moves_log = false;  // Some node has to fetch or replay them.
   };
 
-  explicit Budget(const ClusterModel& model) : model_(model) {}
+  explicit ChangeBudget(const ClusterModel& model) : model_(model) {}
 
   bool HasRoom(NodeId owner, Priority priority, Instant now) const;
   // Returns when its turn ends.

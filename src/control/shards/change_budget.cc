@@ -1,4 +1,4 @@
-#include "control/shards/budget.h"
+#include "control/shards/change_budget.h"
 
 #include <algorithm>
 #include <chrono>
@@ -40,11 +40,11 @@ Priority PriorityOf(const ClusterModel& model, const Placement& active) {
   return std::ranges::count_if(active.members, lasts) < kFullLog ? Priority::kSoon : Priority::kAtLeisure;
 }
 
-size_t Budget::places() const {
+size_t ChangeBudget::places() const {
   return std::max(kLeastPlaces, model_.shard_count() / kShardsForEachPlace) >> halvings_;
 }
 
-bool Budget::HasRoom(NodeId owner, Priority priority, Instant now) const {
+bool ChangeBudget::HasRoom(NodeId owner, Priority priority, Instant now) const {
   if (priority == Priority::kAtLeisure && at_leisure_.size() >= places()) return false;
   const auto found = accounts_.find(owner);
   if (found == accounts_.end()) return true;
@@ -54,7 +54,7 @@ bool Budget::HasRoom(NodeId owner, Priority priority, Instant now) const {
          (priority == Priority::kNow || (free(priority) && free(Priority::kSoon)));
 }
 
-Instant Budget::Spend(const Change& change, Instant now) {
+Instant ChangeBudget::Spend(const Change& change, Instant now) {
   Finish(change.shard);
   accounts_[change.to].opening[change.shard] = now;
   calm_at_ = now + kLongestCharge;
@@ -77,18 +77,18 @@ Instant Budget::Spend(const Change& change, Instant now) {
   return last;
 }
 
-void Budget::NoteServing(ShardId shard) {
+void ChangeBudget::NoteServing(ShardId shard) {
   const auto owner = opened_by_.extract(shard);
   if (const auto found = owner ? accounts_.find(owner.mapped()) : accounts_.end(); found != accounts_.end())
     found->second.opening.erase(shard);
 }
 
-void Budget::Finish(ShardId shard) {
+void ChangeBudget::Finish(ShardId shard) {
   NoteServing(shard);
   at_leisure_.erase(shard);
 }
 
-void Budget::Tick(Duration commit_p99, Instant now) {
+void ChangeBudget::Tick(Duration commit_p99, Instant now) {
   const auto overdue = [now](const auto& change) { return now - change.second > kLongestCharge; };
   std::erase_if(at_leisure_, overdue);
   for (auto& [node, account] : accounts_) std::erase_if(account.opening, overdue);
@@ -98,7 +98,7 @@ void Budget::Tick(Duration commit_p99, Instant now) {
   if (now >= adapt_at_) Adapt(commit_p99, now);
 }
 
-void Budget::Adapt(Duration commit_p99, Instant now) {
+void ChangeBudget::Adapt(Duration commit_p99, Instant now) {
   adapt_at_ = now + kAdaptEvery;
   if (now >= calm_at_) usual_p99_ = commit_p99;
   if (commit_p99 > std::max(2 * usual_p99_, kHarmlessP99)) {
