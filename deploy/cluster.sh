@@ -16,6 +16,7 @@
 #   --home DIR     on the hosts: for programs, secrets and logs
 #   --data DIR     on the hosts: for data
 #   --port PORT    see host.sh (default: 6380)
+#   --memory PERCENT  see host.sh (default: 50)
 #   --through WAY  where a load goes: to its host's gateway (default), or to the nodes, which need direct_clients=true
 #   --ssh COMMAND  default: ssh -o BatchMode=yes
 set -euo pipefail
@@ -25,9 +26,9 @@ fail() {
   exit 1
 }
 
-declare -A option=([port]=6380 [through]=gateway [ssh]='ssh -o BatchMode=yes')
+declare -A option=([port]=6380 [memory]=50 [through]=gateway [ssh]='ssh -o BatchMode=yes')
 while [[ ${1-} == --* ]]; do
-  [[ $1 =~ ^--(hosts|home|data|port|through|ssh)$ && $# -ge 2 ]] || fail "$1 is no option with a value; see the top of $0"
+  [[ $1 =~ ^--(hosts|home|data|port|memory|through|ssh)$ && $# -ge 2 ]] || fail "$1 is no option with a value; see the top of $0"
   option[${1#--}]=$2
   shift 2
 done
@@ -60,7 +61,7 @@ commas() (IFS=, && echo "$*")
 remote() { "${ssh[@]}" "$1" "$(printf '%q ' "${@:2}")"; }
 on_host() {
   remote "$1" "$home/host.sh" --address "$1" --control "$(commas "${controls[@]}")" --port "${option[port]}" \
-    --bin "$home" --secrets "$home" --logs "$home/logs" --data "${option[data]}" "${@:2}" </dev/null
+    --memory "${option[memory]}" --bin "$home" --secrets "$home" --logs "$home/logs" --data "${option[data]}" "${@:2}" </dev/null
 }
 
 # at_once FUNCTION HOST... calls FUNCTION HOST NUMBER for each.
@@ -78,8 +79,8 @@ install_on() {
   local programs=(tercet)
   [[ ${role_of[$1]} != control ]] || programs+=(etcd)
   remote "$1" mkdir -p -m 700 "$home" </dev/null
-  tar -ch -C "$(realpath "$(dirname "$0")")" host.sh usage.py status_log.py -C "$(realpath "${words[0]}")" "${programs[@]}" \
-    -C "$(realpath "${words[1]}")" secret password | remote "$1" tar -x --no-same-owner -C "$home"
+  tar -ch -C "$(realpath "$(dirname "$0")")" host.sh usage.py status_log.py baseline.py \
+    -C "$(realpath "${words[0]}")" "${programs[@]}" -C "$(realpath "${words[1]}")" secret password | remote "$1" tar -x --no-same-owner -C "$home"
 }
 
 start_on() {
@@ -87,7 +88,10 @@ start_on() {
     control) on_host "$1" control --shards "${words[0]}" --insecure "${words[@]:1}" ;;
     gateway | load)
       on_host "$1" gateway "$(commas "${seeds[@]:0:8}")"
-      if [[ $1 == "${loads[0]-}" ]]; then on_host "$1" watch-status; fi
+      if [[ $1 == "${loads[0]-}" ]]; then
+        on_host "$1" watch-status
+        on_host "$1" watch-baseline "$(commas "${seeds[@]}")"
+      fi
       ;;
     *) on_host "$1" "${role_of[$1]}" "${nodes_of[$1]}" "${words[@]:1}" ;;
   esac
@@ -123,7 +127,7 @@ load_on() {
 
 fetch_from() {
   mkdir -p "${words[0]}/$1"
-  remote "$1" tar -c --warning=no-file-changed -C "$home/logs" . </dev/null | tar -x -C "${words[0]}/$1" ||
+  remote "$1" tar -cz --warning=no-file-changed -C "$home/logs" . </dev/null | tar -xz -C "${words[0]}/$1" ||
     ((PIPESTATUS[0] == 1 && PIPESTATUS[1] == 0)) # tar's 1 says only that a log grew meanwhile.
 }
 
