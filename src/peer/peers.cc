@@ -76,7 +76,7 @@ class Peers::Impl {
   void Tick() {
     const Instant now = runtime_.Now();
     const bool late = now - std::exchange(ticked_at_, now) > board_.local.tick * 3 / 2;
-    board_.local.crowded = contacts_.size() > kFewPeers && !getenv("OLD");
+    board_.local.crowded = contacts_.size() > kFewPeers;
     lobby_.Tick();
     for (auto entry = contacts_.begin(); entry != contacts_.end();) {
       Contact& contact = entry->second;
