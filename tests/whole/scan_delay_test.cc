@@ -163,7 +163,6 @@ TEST_F(ScanInResize, NoneIsRefusedThoughMovesWouldLeaveNoGapForLongerThanAScanMa
     ASSERT_EQ(scan.found, Values(10, "v"));
   }
   EXPECT_GT(world.counter("scan.outlasted_epoch"), 0);
-  EXPECT_EQ(world.counter("control.lull"), 0);
   EXPECT_TRUE(Succeeded(cluster.AwaitHealthy()));
 }
 

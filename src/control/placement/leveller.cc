@@ -96,9 +96,12 @@ bool Leveller::Feed(Node& to) {
   const bool surplus_later = std::ranges::any_of(nodes_ | std::views::values, [&](const Node& node) {
     return node.share > 0 && node.load > node.band.high && GivesLater(node, to);
   });
+  // A share that is a batch from every other owner may as well leave them all even.
+  const bool from_all = duty_ == Duty::kOwner && weights_.empty() && to.share > 2 * static_cast<double>(nodes_.size());
+  const bool only_surplus = surplus_later || from_all || to.load >= to.band.low;
   std::vector<Option> options;
   for (auto& [id, from] : nodes_) {
-    if (!Helps(0, from, to) || ((surplus_later || to.load >= to.band.low) && from.load <= from.share)) continue;
+    if (!Helps(0, from, to) || (only_surplus && from.load <= from.share)) continue;
     for (const ShardId shard : from.worker->shards(duty_)) options.push_back({shard, &from, &to});
   }
   return MakeBest(options);
