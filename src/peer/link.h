@@ -93,7 +93,7 @@ class Link final : public StreamHandler, public std::enable_shared_from_this<Lin
   int64_t handshake_ticks_ = 0;
   uint64_t carried_ = 0;   // Messages, requests and replies, both ways.
   bool answered_ = false;  // The last that came was a reply.
-  bool shaken_ = false;  // The handshake has finished.
+  bool shaken_ = false;    // The handshake has finished.
   bool dialled_;
   bool retired_ = false;
 };

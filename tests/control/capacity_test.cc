@@ -27,9 +27,7 @@ class Capacity : public Planning {
   }
 
   // One round, among shards that can't catch up.
-  size_t BalanceUnsettled() {
-    return Balance(*fleet, std::vector(kShards, Readiness::kCopyingLog)).size();
-  }
+  size_t BalanceUnsettled() { return Balance(*fleet, std::vector(kShards, Readiness::kCopyingLog)).size(); }
 };
 
 TEST_F(Capacity, EveryDutyFollowsItAndComesBack) {

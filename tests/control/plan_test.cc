@@ -59,7 +59,9 @@ class OnePlan : public testing::TestWithParam<std::tuple<unsigned, uint32_t, uns
     });
   }
 
-  size_t Duties(const std::string& name) const { return name.starts_with("write") ? rig.Owned(name) : rig.Naming(name); }
+  size_t Duties(const std::string& name) const {
+    return name.starts_with("write") ? rig.Owned(name) : rig.Naming(name);
+  }
 
   const unsigned writers = std::get<0>(GetParam());
   const uint32_t shards = std::get<1>(GetParam());

@@ -87,7 +87,8 @@ Rig::Seat& Rig::Add(const std::string& name, const std::string& machine, const s
   seat.host = &world.AddHost(name);
   seat.info = {.name = as.empty() ? name : as, .machine = machine.empty() ? name : machine, .address = {name, kPort}};
   if (!name.starts_with("write")) seat.info.role = name.starts_with("merge") ? Role::kMerge : Role::kBackup;
-  if (shape_.zones > 0) seat.info.zone = fmt::format("zone-{}", std::stoul(name.substr(name.find('-') + 1)) % shape_.zones);
+  if (shape_.zones > 0)
+    seat.info.zone = fmt::format("zone-{}", std::stoul(name.substr(name.find('-') + 1)) % shape_.zones);
   Start(name);
   return seat;
 }

@@ -490,7 +490,8 @@ void SlowNodeDetector::RationDuties(const Patient& patient, Norm& norm, const st
   const double share = chart.duties.share();
   // A node that is back from an outage has lost its duties already, so it costs nothing to keep them away.
   const unsigned outages = detector_.Of(node.id()).outages;
-  const bool bad_return = cause == HealthFault::kSlowLink && !overload_ && (Unproven(node) || (outages > 1 && NewlyBack(node.id())));
+  const bool bad_return =
+      cause == HealthFault::kSlowLink && !overload_ && (Unproven(node) || (outages > 1 && NewlyBack(node.id())));
   // So has one whose late loop passed for a crash. It harms nobody now, but would as soon as it got a shard back.
   const bool would_harm = node.info().role == Role::kWrite && chart.shards == 0 && cause == HealthFault::kSlowCpu &&
                           diagnosis.relief == Relief::kNoHarm && Harms(facts.slowness.delay, facts.usual_wait);

@@ -88,7 +88,7 @@ class SlowNodeDetector {
     Instant full_until;
     Instant trailing_until;
     Instant probation_until;
-    Instant swamped_until;  // Work has lately stopped its loop.
+    Instant swamped_until;              // Work has lately stopped its loop.
     uint64_t outage_link_delay_us = 0;  // The most that it reported in its last outage.
   };
   struct Patient {

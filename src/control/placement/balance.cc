@@ -64,7 +64,8 @@ std::vector<ShardId> Balance(ClusterModel& model, Plan& plan, std::vector<Readin
   return {round.moved().begin(), round.moved().end()};
 }
 
-std::vector<ShardId> Balance(ClusterModel& model, std::vector<Readiness> readiness, const std::vector<double>& weights) {
+std::vector<ShardId> Balance(ClusterModel& model, std::vector<Readiness> readiness,
+                             const std::vector<double>& weights) {
   Plan plan(model, readiness, weights);
   return Balance(model, plan, std::move(readiness), Brake());
 }

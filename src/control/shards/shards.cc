@@ -388,7 +388,8 @@ void Shards::ReviewActive(ShardId id, Shard& shard) {
   const Priority priority = failed || !Serves(id) ? Priority::kNow : PriorityOf(model_, *active);
   if (priority == Priority::kAtLeisure && plan_ != nullptr && AwaitsDrain(model_, *active)) {
     if (AwaitsPlan()) return;
-    if (auto step = plan_->Step(model_, id); step && WithHeardParties(model_, id, *step) == step) next = std::move(step);
+    if (auto step = plan_->Step(model_, id); step && WithHeardParties(model_, id, *step) == step)
+      next = std::move(step);
   }
   if (!failed && Serves(id) && AwaitsSignOfLife(id, *next)) return;
   if (priority != Priority::kAtLeisure) {

@@ -13,7 +13,7 @@ struct FleetOptions {
   uint32_t machines = 1000;  // Two fifths write, one fifth merges and two fifths back up.
   uint32_t nodes_per_machine = 4;
   uint32_t shards = 4096;
-  uint32_t idle_seconds = 2;  // Before links and idle traffic are counted.
+  uint32_t idle_seconds = 2;      // Before links and idle traffic are counted.
   uint32_t single_failures = 10;  // Machines that lose power one by one, each for a few seconds.
   uint32_t lost_at_once = 50;
   uint32_t replaced = 0;  // Nodes that are removed, five at a time, and made up for by new ones.

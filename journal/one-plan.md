@@ -1,0 +1,3 @@
+# One plan and one budget for moves
+
+Area: control. Kind: decision. State: current.
