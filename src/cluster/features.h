@@ -87,4 +87,7 @@ inline constexpr Feature kEras{5};
 // An owner has about eight standbys. An older controller would gather them into two again whenever it led.
 inline constexpr Feature kEightStandbys{5};
 
+// A table that a holder writes has a list of its tags.
+inline constexpr Feature kStemLists{5};
+
 }  // namespace tercet::features

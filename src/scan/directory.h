@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
-
 #include <array>
 #include <deque>
 #include <map>
@@ -15,17 +13,19 @@
 #include "runtime/runtime.h"
 #include "scan/print_set.h"
 #include "scan/reader.h"
+#include "scan/stem_set.h"
 
 namespace tercet::scan {
 
 // Which of an owner's shards have keys where, so that a scan reads only those, and only by tag.
 //
-// It holds stems. A key's stem is its start through the end of its {tag}, or its first few bytes if it has none.
+// It holds stems, as store/stem_list.h defines them.
 // Invariant: every committed, live key of a listed shard has its stem here. Stems of keys that have gone may stay.
 // A listing outlives an epoch, so the owner must tell of every write that may commit, or else forget the shard.
 //
-// It costs nothing until a scan asks. It then notes the stem of every write, and lists each shard by reading through
-// it once. A shard that is not listed, or whose stems do not fit in memory, is searched by every scan.
+// It costs nothing until a scan asks. It then notes the stem of every write, and lists each shard once, from its
+// top and the lists in its deep runs. A shard that is not listed, or whose stems do not fit in memory, is searched by
+// every scan.
 class Directory {
  public:
   Directory(Runtime& runtime, ScanSource& source, uint64_t most_bytes, Duration longest_wait);
@@ -45,9 +45,11 @@ class Directory {
   // tagged.
   std::optional<std::vector<std::string>> FirstTags(const Locate& locate);
 
+  // Begins to list the shard, if scans are asking.
+  void OnServing(ShardId shard);
   // The batch has committed, or may yet.
   void OnWritten(ShardId shard, std::string_view batch);
-  // Unlists the shard. The room of its stems is free at once, and their memory within seconds.
+  // Unlists the shard. The room of its stems is free at once, and their memory once many have gone.
   void Forget(ShardId shard);
 
  private:
@@ -61,25 +63,34 @@ class Directory {
     uint32_t bytes = 0;
   };
 
-  // One shard's part of the stems.
   struct Part {
-    PrintSet known;      // For the one look-up that each write needs.
-    uint64_t bytes = 0;  // Of those that are known.
-    size_t stored = 0;   // With those that were forgotten, and are not yet swept.
+    State state = State::kUnlisted;
+    std::optional<StemSet::Id> id;  // Of its stems. It gets another after it is forgotten.
+    // Some of its stems, and with room to spare all. It saves a write the search of the sorted set.
+    PrintSet known;
+  };
+  struct IdUse {
+    std::optional<ShardId> shard;  // Empty once forgotten. The id is free when its stems are swept too.
+    size_t stems = 0;
+  };
+  struct Listing {
+    std::vector<PrintSet::Print> prints;
+    Lifetime life;
   };
 
   struct Content {
-    absl::btree_set<Stem> stems;
+    // One set for all shards, since a scan would otherwise search hundreds.
+    StemSet stems;
     std::vector<Part> parts;  // By shard.
-    size_t unswept = 0;       // Stems that no part knows.
-    Stem sweep_at;
+    std::vector<IdUse> ids;
+    size_t unswept = 0;  // Stems of shards that were forgotten.
+    uint64_t print_bytes = 0;
     std::array<Seen, 32> seen;
     size_t seen_count = 0;
     Buffer seen_stems;
-    std::vector<State> states;
     std::deque<ShardId> queue;
-    std::map<ShardId, Lifetime> listing;
-    uint64_t bytes = 0;
+    std::map<ShardId, Listing> listing;
+    bool sweeping = false;
     bool warned = false;
   };
 
@@ -87,10 +98,15 @@ class Directory {
   void CloseIfStale();
   // The stems under which `range` may have keys. Nothing if they are very many.
   std::optional<std::vector<Stem>> StemsIn(const KeyRange& range) const;
+  uint64_t stem_bytes() const;  // Without those that were forgotten.
   void Note(ShardId shard, std::string_view stem);
   void AddSeen();
+  void Store(ShardId shard, std::string_view stem);
+  // Gives the shard an empty set of prints, unless there is no room for it.
+  void ResizePrints(Part& part, size_t capacity);
   void Sweep();
-  bool ListsMany() const;
+  size_t unlisted() const;
+  void Enqueue(ShardId shard);
   void EndWaitAfter(Duration delay);
   void StopListing(ShardId shard);
   void ListMore();

@@ -82,6 +82,7 @@ class ScanParticipant::Impl {
   scan::Holds& holds() { return holds_; }
 
   void OnServing(ShardId shard, Epoch epoch, Epoch follows) {
+    directory_.OnServing(shard);
     if (!tenures_.OnServing(shard, epoch, follows)) return;
     for (auto& [attempt, cut] : cuts_) {
       ShardEpoch* known = cut.checked_at || !cut.outlasts_epochs ? nullptr : cut.Find(shard);

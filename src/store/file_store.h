@@ -67,6 +67,8 @@ class FileStore {
   virtual Result<> SecureNames(const std::set<FileId>& counted) = 0;
   // From now on, the tables that are written here have labels. See run_label.h.
   virtual void LabelRuns() = 0;
+  // And if the store is durable, lists of their stems. See stem_list.h.
+  virtual void ListStems() = 0;
 
   virtual std::shared_ptr<StoredFile> Find(ShardId shard, FileId id) const = 0;  // Null if absent.
   // The only handles of the files that a scratch store found when it was opened. They may be unfinished.

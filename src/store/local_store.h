@@ -30,6 +30,7 @@ class LocalStore final : public FileStore, public std::enable_shared_from_this<L
 
   Result<> SecureNames(const std::set<FileId>& counted) override;
   void LabelRuns() override { labels_runs_ = true; }
+  void ListStems() override { lists_stems_ = true; }
   std::shared_ptr<StoredFile> Find(ShardId shard, FileId id) const override { return FindLocal(shard, id); }
   std::vector<std::shared_ptr<StoredFile>> TakeLeftovers() override { return std::exchange(leftovers_, {}); }
   std::vector<ShardId> Shards() const override;
@@ -48,6 +49,7 @@ class LocalStore final : public FileStore, public std::enable_shared_from_this<L
   // Set at times in the simulator, whose tables would otherwise seldom have more than one block.
   bool tiny_blocks() const { return tiny_blocks_; }
   bool labels_runs() const { return labels_runs_; }
+  bool lists_stems() const { return lists_stems_; }
 
   // Does no I/O.
   std::shared_ptr<LocalFile> NewDraft(ShardId shard, uint64_t expected_bytes);
@@ -83,6 +85,7 @@ class LocalStore final : public FileStore, public std::enable_shared_from_this<L
   const bool tiny_blocks_;
   std::atomic<uint64_t> next_copy_ = 1;
   std::atomic<bool> labels_runs_ = false;
+  std::atomic<bool> lists_stems_ = false;
 
   mutable std::mutex mutex_;
   std::map<Key, Listing> listings_;

@@ -45,8 +45,7 @@ struct Query {
   std::vector<uint64_t> newer;
   // A range's answer also gets a row that is not live for each run of many tombstones that it steps over.
   bool marks_gaps = false;
-  // A range's answer need only show every {tag} prefix of its live keys, and those that have none. It may show dead
-  // keys.
+  // A range's answer need only show each stem of its live keys (see stem_list.h), in rows that may be no live key's.
   bool one_per_tag = false;
   // Empty, or one for each key: whether its row can do without `value`, though other keys' can't.
   std::vector<uint8_t> spares_value;

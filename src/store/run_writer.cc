@@ -47,7 +47,8 @@ RunWriter::RunWriter(LocalStore& store, const WriteOptions& options, const Forec
             .wall = options.time.wall,
             .forgotten = options.time.forgotten,
             .stamp = options.stamp},
-      table_(table_file_, ShapedFor(store, options)) {}
+      // A hand-off is small and soon merged, so a list would cost its owner more than it saves.
+      table_(table_file_, ShapedFor(store, options), store.lists_stems() && table_file_.file()->folder().durable()) {}
 
 Result<> RunWriter::AddValue(std::string_view key, State state) {
   if (state.form == Form::kPointer) return Fail(Code::kCorrupt, "a batch points into a value file");

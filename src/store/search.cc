@@ -3,6 +3,7 @@
 #include "store/range_source.h"
 #include "store/room.h"
 #include "store/rows.h"
+#include "store/stem_list.h"
 #include "store/steps.h"
 
 namespace tercet {
@@ -175,6 +176,9 @@ class Searcher {
 }  // namespace
 
 Result<Found> Search(std::span<const Entry> newest, const Runs& runs, const Query& query, bool keep_tombstones, Io io) {
+  if (query.one_per_tag && query.range && query.step && !query.reverse && !keep_tombstones && newest.empty()) {
+    if (auto stems = SearchStems(runs, query, io)) return std::move(*stems);
+  }
   Searcher searcher(newest, runs, query, io);
   auto found = query.range ? searcher.Range(keep_tombstones) : searcher.Keys(keep_tombstones);
   if (found && searcher.incomplete()) found = Fail(Code::kWouldBlock, "not cached");

@@ -7,13 +7,17 @@ namespace {
 
 // Bounds an index partition when blocks hold few keys.
 constexpr size_t kMaxPartitionBlocks = 256;
+// A list of stems is read whole, so its blocks are this many times as large as those of data.
+constexpr size_t kBlocksOfStems = 4;
 constexpr size_t kMostHashesKept = 1 << 20;
 
 }  // namespace
 
-TableWriter::TableWriter(FileWriter& out, const WriteOptions& options) : out_(out), options_(options) {
+TableWriter::TableWriter(FileWriter& out, const WriteOptions& options, bool lists_stems)
+    : out_(out), options_(options) {
   out_.pending().Room(kPieceBytes + 2 * options.block_bytes);
   if (options.keep_filter) all_hashes_.emplace();
+  if (lists_stems) stems_.emplace();
 }
 
 void TableWriter::Guide::Add(std::string_view key, std::initializer_list<FramePlace> extents) {
@@ -42,14 +46,22 @@ FramePlace TableWriter::Emit(BlockKind kind, std::string_view block) {
 Result<> TableWriter::EndBlock() {
   index_.Add(last_key_.view(), {Emit(BlockKind::kData, data_.Finish())});
   data_.Clear();
-  if (hashes_.size() >= options_.partition_keys || index_.children >= kMaxPartitionBlocks) EndPartition();
+  partition_full_ = hashes_.size() >= options_.partition_keys || index_.children >= kMaxPartitionBlocks;
   return out_.Drain();
 }
 
-void TableWriter::EndPartition() {
+void TableWriter::EndPartition(bool last) {
+  partition_full_ = false;
+  FramePlace stems;
+  // Every release passes over a filter that it does not look for.
+  if (stems_ && !stems_->block().empty() && (last || stems_->block().size() >= kBlocksOfStems * options_.block_bytes)) {
+    stems = Emit(BlockKind::kFilter, stems_->block().Finish());
+    stems_->block().Clear();
+  }
   BuildFilter(hashes_, filter_);
-  root_.Add(last_key_.view(),
-            {Emit(BlockKind::kIndex, index_.block.Finish()), Emit(BlockKind::kFilter, filter_.view())});
+  const FramePlace index = Emit(BlockKind::kIndex, index_.block.Finish());
+  const FramePlace filter = Emit(BlockKind::kFilter, filter_.view());
+  stems_ ? root_.Add(last_key_.view(), {index, filter, stems}) : root_.Add(last_key_.view(), {index, filter});
   index_.block.Clear();
   index_.children = 0;
   if (all_hashes_ && all_hashes_->size() > kMostHashesKept) all_hashes_.reset();
@@ -68,7 +80,7 @@ Result<> TableWriter::EndEntries() {
   if (!data_.empty()) {
     if (auto ended = EndBlock(); !ended) return ended;
   }
-  if (index_.children > 0) EndPartition();
+  if (index_.children > 0) EndPartition(true);
   return {};
 }
 

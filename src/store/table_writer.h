@@ -8,13 +8,14 @@
 #include "store/file_writer.h"
 #include "store/frame.h"
 #include "store/run.h"
+#include "store/stem_list.h"
 
 namespace tercet {
 
 // Writes one table. It holds one block, one partition of the index and the filter, and the root. Calls block.
 class TableWriter {
  public:
-  TableWriter(FileWriter& out, const WriteOptions& options);
+  TableWriter(FileWriter& out, const WriteOptions& options, bool lists_stems = false);
 
   // Fails with kInvalid unless `key` comes after the one before. Requires: `state` is not empty.
   Result<> Add(std::string_view key, std::string_view state) {
@@ -22,7 +23,9 @@ class TableWriter {
     if ((entries_ > 0 && CompareAfter(shared, key, last_key_.view()) <= 0) || key.size() > kMaxKeyBytes) {
       return Fail(Code::kInvalid, "a run's keys must be sorted, distinct and within the limit on their length");
     }
+    if (partition_full_) EndPartition(false);
     ++entries_;
+    if (stems_) stems_->Add(key, shared, state);
     data_.Add(key, shared, state);
     last_key_.Assign(0, key);
     hashes_.push_back(Hash(key));
@@ -50,7 +53,7 @@ class TableWriter {
 
   void AddTagPrefix(std::string_view key);
   Result<> EndBlock();
-  void EndPartition();
+  void EndPartition(bool last);
   FramePlace Emit(BlockKind kind, std::string_view block);
 
   FileWriter& out_;
@@ -59,6 +62,8 @@ class TableWriter {
   size_t tag_prefix_bytes_ = 0;   // Of the last key, if its prefix is in `hashes_`.
   std::vector<uint64_t> hashes_;  // For this partition's filter.
   std::optional<std::vector<uint64_t>> all_hashes_;
+  bool partition_full_ = false;  // It ends once it is known whether it is the last.
+  std::optional<StemListBuilder> stems_;
   BlockBuilder data_{16};
   KeyBuffer last_key_;
   Guide index_;

@@ -10,7 +10,7 @@ namespace {
 class TagDirectory : public testing::Test, ScanSource {
  protected:
   static constexpr size_t kTags = 3000;  // Of each shard.
-  static constexpr uint64_t kBytesOfAShard = kTags * 88;
+  static constexpr uint64_t kBytesOfAShard = kTags * 10;
 
   TagDirectory() {
     for (ShardId shard = 0; shard < 4; ++shard) {
@@ -60,15 +60,30 @@ TEST_F(TagDirectory, AShardThatDidNotFitIsListedOnceThereIsRoom) {
   EXPECT_TRUE(FindsAll({1, 2}));
 }
 
-TEST_F(TagDirectory, TheStemsOfAShardThatLeftAreSwept) {
+TEST_F(TagDirectory, TheStemsOfAShardThatLeftAreInNoScansWay) {
   List({0, 1});
   directory.Forget(1);
   // With the stems of both shards, this range has too many to be read by tag.
   const KeyRange range{KeyOf(0, 0), KeyOf(0, 200)};
-  ASSERT_FALSE(directory.Find(range, std::vector<ShardId>{0}).by_tag);
+  EXPECT_EQ(directory.Find(range, std::vector<ShardId>{0}).pieces.size(), 200);
   world.RunFor(1s);
   EXPECT_EQ(directory.Find(range, std::vector<ShardId>{0}).pieces.size(), 200);
   EXPECT_TRUE(FindsAll({0}));
+}
+
+// Half of the room is taken, so the prints that spare writes a search don't all fit.
+TEST_F(TagDirectory, WritesAreFoundWhateverBecomesOfTheirPrints) {
+  List({0});
+  for (int round = 0; round < 2; ++round) {
+    for (size_t tag = 0; tag < kTags; ++tag) {
+      std::string batch;
+      AppendMutation(batch, {KeyOf(1, tag), "v"}, kKiB);
+      directory.OnWritten(0, batch);
+    }
+  }
+  for (size_t tag = 0; tag < kTags; ++tag)
+    ASSERT_EQ(directory.Find(RangeOfPrefix(fmt::format("{{{:04}", tag)), std::vector<ShardId>{0}).pieces.size(), 2);
+  EXPECT_EQ(world.counter("scan.directory_full"), 0);
 }
 
 TEST_F(TagDirectory, ASweepSparesTheKeysOfAShardThatHasReturned) {

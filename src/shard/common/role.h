@@ -50,8 +50,10 @@ struct NodeContext {
     return store;
   }
   void OnVersion() const {
-    if (!features::kRunLabels.In(control.version())) return;
-    for (const auto& store : stores) store->LabelRuns();
+    for (const auto& store : stores) {
+      if (features::kRunLabels.In(control.version())) store->LabelRuns();
+      if (features::kStemLists.In(control.version())) store->ListStems();
+    }
   }
 
   const ClusterMap& map() const { return control.map(); }
