@@ -90,4 +90,7 @@ inline constexpr Feature kEightStandbys{5};
 // A table that a holder writes has a list of its tags.
 inline constexpr Feature kStemLists{5};
 
+// Each backup checks the shards that it ships for a snapshot.
+inline constexpr Feature kSharedSnapshotChecks{5};
+
 }  // namespace tercet::features

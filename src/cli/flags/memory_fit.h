@@ -21,10 +21,12 @@ struct MemoryFacts {
   std::optional<uint64_t> group_limit;
   bool alone_in_group = false;  // No other process counts toward that limit.
   uint64_t machine_bytes = UINT64_MAX;
+  uint64_t sharers = 1;  // The nodes that divide the given figure evenly.
 };
 
 struct MemoryFit {
   uint64_t per_mille_of_limits = 1000;  // For requests, replies and backlogs.
+  bool tight_heap = false;              // See posix::TightenHeap.
   std::string note;                     // For the log. Empty if the defaults stand.
   bool is_warning = false;
 };
@@ -37,6 +39,6 @@ Result<MemoryFit> FitToMemory(Settings& settings, Role role, const MemoryFacts& 
 Value NodeMemory(std::optional<uint64_t>& into);
 
 // The facts of this process.
-MemoryFacts FindMemoryFacts(std::optional<uint64_t> given);
+MemoryFacts FindMemoryFacts(std::optional<uint64_t> given, uint64_t sharers = 1);
 
 }  // namespace tercet::cli
