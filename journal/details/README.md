@@ -2,8 +2,8 @@
 
 The [manual](../../docs/README.md) gives each part's purpose and main rules. These pages keep what it leaves out: the
 rare cases, the thresholds, and the figures of earlier releases. They were taken from
-[the longer manual](../short-manual.md) at the commit that each names, and are not kept up to date. Where they differ
-from the code, the code is right.
+[the longer manual](../short-manual.md) at the commit that each names, and are not kept up to date. Their bounds still
+hold, unless the manual or the changelog gives others.
 
 <!-- scripts/index_journal.py writes the rest of this page. -->
 
