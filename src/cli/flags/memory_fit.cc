@@ -83,7 +83,7 @@ std::string BudgetsText(const Settings& settings, Role role) {
 }
 
 std::string GivenText(const MemoryFacts& facts) {
-  const std::string whole = "--memory is " + SizeText(*facts.given);
+  std::string whole = "--memory is " + SizeText(*facts.given);
   if (facts.sharers == 1) return whole;
   return fmt::format("{}, or {} for each of {} nodes", whole, SizeText(*facts.given / facts.sharers), facts.sharers);
 }
