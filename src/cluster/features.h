@@ -90,6 +90,9 @@ inline constexpr Feature kEightStandbys{5};
 // Holders take the small reads of many shards as one flat batch.
 inline constexpr Feature kKeyBatches{5};
 
+// A table that a holder writes has a list of its tags.
+inline constexpr Feature kStemLists{5};
+
 // Each backup checks the shards that it ships for a snapshot.
 inline constexpr Feature kSharedSnapshotChecks{5};
 

@@ -60,7 +60,7 @@ TEST_F(Planning, OnlySettledShardsMove) {
   for (const Role role : all_roles) Add(role, 9);
   std::vector readiness(64, Readiness::kCopyingLog);
   readiness[17] = Readiness::kSettled;
-  EXPECT_EQ(Balance(*fleet, readiness, {}, Brake()), std::vector<ShardId>{17});
+  EXPECT_EQ(Balance(*fleet, readiness), std::vector<ShardId>{17});
 }
 
 TEST_F(Planning, OneGiantShardEndsUpAlone) {
