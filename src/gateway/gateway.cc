@@ -25,7 +25,8 @@ class Gateway::Impl final : Switchboard {
         context_{
             .runtime = runtime, .options = options, .shared = *shared_, .switchboard = *this, .now = runtime.Now()},
         local_(MakeLocalCommands(runtime, context_.options, *shared_)),
-        stepper_(runtime, [this] { StepWoken(); }),
+        late_stepper_(runtime, [this] { StepWoken(); }),
+ stepper_(runtime, [this] { late_stepper_.Request(); }),
         link_pools_(context_),
         link_ticker_(runtime, kLinkTick, [this] { TickLinks(); }),
         session_ticker_(runtime, 1s, [this] { TickSessions(); }) {}
@@ -265,6 +266,8 @@ class Gateway::Impl final : Switchboard {
   std::vector<SessionId> stepping_;
   std::vector<SessionId> due_;
   std::vector<SessionId> waiting_;
+  // In two stages, so that the links' packets, which have a beat to meet, leave before those of the clients.
+  Deferred late_stepper_;
   Deferred stepper_;
   LinkPools link_pools_;
   bool cluster_awaited_ = false;

@@ -8,6 +8,10 @@ namespace tercet::gateway {
 namespace {
 
 constexpr uint32_t kTicksPerHail = 1s / kLinkTick;
+// By then the node has heard that the link's last replies have come, and that its writes are settled.
+constexpr uint32_t kTicksBeforeRest = 3s / kLinkTick;
+// The node's time, by which a write is dated in case its reply is lost, must stay far newer than the oldest receipts.
+constexpr uint32_t kTicksPerHailAtRest = 8s / kLinkTick;
 constexpr Duration kPatience = 1s;
 // The node may only be late, and would be later still if all those requests came again.
 constexpr Duration kPatienceWhenCrowded = 3s;
@@ -91,11 +95,18 @@ bool Link::OnFrame(const link::Frame& frame, const Bytes& input) {
     return sightings.has_value();
   }
   hailing_ = asking_for_slot_table_ = false;
-  if (header.kind != kSlotTable) return header.kind == kBeat;
-  Result<resp::SlotTable> slot_table = Decode<resp::SlotTable>(input.Share(frame.body));
-  if (!slot_table) return false;
+  if (header.kind == kSlotTable) return Learn<resp::SlotTable>(header, input.Share(frame.body));
+  if (header.kind == kSlotTableStep) return Learn<resp::SlotTableStep>(header, input.Share(frame.body));
+  return header.kind == kBeat;
+}
+
+template <class News>
+bool Link::Learn(const link::Header& header, const Bytes& body) {
+  Result<News> news = Decode<News>(body);
+  if (!news) return false;
   context_.runtime.Count("gateway.chart_fetched");
-  context_.routing_table.Learn(std::move(*slot_table), header.mark, node(), context_.now);
+  context_.runtime.Count("gateway.slot_table_bytes", body.size());
+  context_.routing_table.Learn(std::move(*news), header.mark, node(), context_.now);
   context_.shared.node_addresses.Note(context_.routing_table.slot_table());
   context_.switchboard.OnNews();
   return true;
@@ -165,7 +176,10 @@ void Link::Hail(bool wants_slot_table) {
                   .roll_call_heard = context_.shared.stopping ? 0 : roll_call_,
                   .wants_sightings = context_.shared.crash_undecided};
   if (hail.presence) hail.presence->stopped = context_.shared.stopped_cleanly;
-  if (wants_slot_table) hail.slot_table_known = context_.routing_table.digest();
+  if (wants_slot_table) {
+    hail.slot_table_known = context_.routing_table.digest();
+    hail.nodes_known = context_.routing_table.NodesKnown(context_.now);
+  }
   output_->Add({.kind = link::Kind::kHail}, Bytes(Encode(hail)));
   output_->Send(Urgency::kNow);
   hailing_ = true;
@@ -192,14 +206,17 @@ void Link::Tick() {
   if (state_ == State::kGreeting && ++silent_ticks_ * kLinkTick >= plan_.patience) Close("it does not answer");
   if (state_ != State::kOpen) return;
   if (retiring_ && requests_ == replies_) return Close("a better way to it is open");
-  if (std::exchange(requests_at_tick_, requests_) == requests_) output_->Shrink();
+  const bool idle = std::exchange(requests_at_tick_, requests_) == requests_ && requests_ == replies_;
+  idle_ticks_ = idle ? std::min(idle_ticks_ + 1, kTicksBeforeRest) : 0;
+  if (idle) output_->Shrink();
   if (requests_ != replies_ || hailing_) ++silent_ticks_;
   if (SilentTooLong()) {
     context_.runtime.Count("gateway.link_given_up");
     return Close("it has fallen silent");
   }
-  if (ticks_to_hail_-- > 0) return;
-  ticks_to_hail_ = kTicksPerHail;
+  const bool rests = idle_ticks_ == kTicksBeforeRest && !hailing_;
+  if (++ticks_since_hail_ <= (rests ? kTicksPerHailAtRest : kTicksPerHail)) return;
+  ticks_since_hail_ = 0;
   Hail(false);
 }
 

@@ -92,6 +92,8 @@ class Link final : StreamHandler {
 
   // Returns false if the node has broken the protocol.
   bool OnFrame(const link::Frame& frame, const Bytes& input);
+  template <class News>
+  bool Learn(const link::Header& header, const Bytes& body);
   bool OnWelcome(const Bytes& body);
   void OnErrorLine(std::string_view line);
   void End(Ending ending, std::string error);
@@ -132,7 +134,8 @@ class Link final : StreamHandler {
   bool asking_for_slot_table_ = false;
   // Ticks are counted, and not time, so that a pause of this process is not taken for the node's.
   uint32_t silent_ticks_ = 0;
-  uint32_t ticks_to_hail_ = 0;
+  uint32_t idle_ticks_ = 0;
+  uint32_t ticks_since_hail_ = 0;
 };
 
 }  // namespace tercet::gateway

@@ -1,9 +1,10 @@
 #pragma once
 
 // A packet, with the wake-ups at both its ends, costs as much as dozens of writes. So while a stream of writes passes
-// through a thread, clients that don't wait for each reply are served in rounds: one every kRoundGap reads their
-// sockets and the links, and sends all that has come of it. A request then waits at most one gap on its way in, and one
-// on its way out. Clients that wait for their replies are always served at once. See journal/gateway-rounds.md.
+// through a thread, clients that don't wait for each reply are served in rounds. A round reads their sockets and the
+// links, and sends all that has come of it. There is one just before each beat of the nodes, and a busy thread has
+// another halfway between. So a write loses at most a beat, on its way out, and a read two. Clients that wait for their
+// replies are served at once. See journal/gateway-rounds.md.
 
 #include <cstdint>
 
@@ -18,8 +19,7 @@ inline constexpr size_t kClientsOfACrowd = 256;
 // For how long either is taken to go on. It spans the lulls between an owner's commits.
 inline constexpr Duration kStreamLingers = 32ms;
 
-// Every second round comes this long before the nodes' beat, for which the writes would wait in any case.
-inline constexpr Duration kRoundGap = kFlushBeat / 2;
+inline constexpr Duration kRoundGap = kFlushBeat / 2;  // The shorter one.
 inline constexpr Duration kLeadOfBeat = 1ms;
 inline void AtNextRound(Runtime& runtime, Task task) { AtNextBeat(runtime, kRoundGap, std::move(task), kLeadOfBeat); }
 

@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/codec.h"
+#include "base/hash.h"
+
 namespace tercet::gateway {
 namespace {
 
@@ -11,6 +14,7 @@ using resp::SlotTable;
 // By then every node in touch has heard of an epoch.
 constexpr Duration kSettled = 3s;
 constexpr Duration kBackupsShunned = 250ms;
+constexpr Duration kLongestDifference = 500ms;
 
 const SlotTable::Node* FindIn(const SlotTable& slot_table, NodeId node) {
   const auto found = std::ranges::lower_bound(slot_table.nodes, node, {}, &SlotTable::Node::id);
@@ -54,6 +58,28 @@ void RoutingTable::Learn(SlotTable slot_table, uint64_t digest, NodeId source, I
   std::erase_if(slot_table.nodes, [this](const SlotTable::Node& node) { return Find(node.id) != nullptr; });
   std::ranges::move(slot_table.nodes, std::back_inserter(slot_table_.nodes));
   std::ranges::sort(slot_table_.nodes, {}, &SlotTable::Node::id);
+  nodes_digest_ = DigestOfNodes(slot_table_);
+  differs_since_.reset();
+}
+
+void RoutingTable::Learn(resp::SlotTableStep step, uint64_t digest, NodeId source, Instant now) {
+  const Instant differs_since = differs_since_.value_or(now);
+  if (step.shard_count == shard_count()) {
+    SlotTable told = slot_table_;
+    told.control = step.control;
+    if (!step.nodes.empty()) told.nodes = std::move(step.nodes);
+    for (auto& [shard, entry] : step.changes) {
+      if (shard < shard_count()) told.shards[shard] = std::move(entry);
+    }
+    const uint64_t told_digest = Hash(Encode(told));
+    Learn(std::move(told), told_digest, source, now);
+  }
+  if (digest_ != digest) differs_since_ = differs_since;
+}
+
+std::optional<uint64_t> RoutingTable::NodesKnown(Instant now) const {
+  if (shard_count() == 0 || (differs_since_ && now - *differs_since_ >= kLongestDifference)) return std::nullopt;
+  return nodes_digest_;
 }
 
 }  // namespace tercet::gateway

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/units.h"
@@ -20,6 +21,10 @@ class RoutingTable {
 
   // Takes what is new in the slot table of `source`.
   void Learn(resp::SlotTable slot_table, uint64_t digest, NodeId source, Instant now);
+  void Learn(resp::SlotTableStep step, uint64_t digest, NodeId source, Instant now);
+  // As link::Hail::nodes_known. A step leaves out what its node has told before, though that may have been passed over
+  // then. So if steps don't soon lead to the node's own table, a whole one is asked for.
+  std::optional<uint64_t> NodesKnown(Instant now) const;
 
   // A backup has refused a read, so for a while the shard's reads go to its owner.
   void ShunBackups(ShardId shard, Instant now);
@@ -34,6 +39,8 @@ class RoutingTable {
   resp::SlotTable slot_table_;
   std::vector<Notes> notes_;
   uint64_t digest_ = 0;
+  uint64_t nodes_digest_ = 0;
+  std::optional<Instant> differs_since_;  // From the tables of the nodes that have sent steps.
 };
 
 }  // namespace tercet::gateway

@@ -16,7 +16,8 @@ constexpr Duration kLastLook = 50ms;
 constexpr Duration kLongestTurn = 2ms;
 // A move is put off if no reply comes for this long, so that one slow owner does not hold up the requests for others.
 constexpr Duration kLongestDrainStall = 100ms;
-constexpr Duration kDrainAgainAfterStall = 2s;
+constexpr Duration kDrainAgainAfterStall = 500ms;
+constexpr Duration kLongestStallPause = 1min;
 constexpr Duration kDrainAgainAfter = 10ms;
 // With more replies unsent, the client is not reading, and gains nothing by a move.
 constexpr size_t kMostCarriedBytes = 256 * kKiB;
@@ -78,7 +79,10 @@ void Session::PackInto(size_t thread) {
 }
 
 void Session::GoHome() {
-  if (guest_) MoveTo(*home_);
+  if (!guest_) return;
+  stall_pause_ = kDrainAgainAfterStall;
+  drain_after_ = std::min(drain_after_, context_.now + stall_pause_);
+  MoveTo(*home_);
 }
 
 void Session::MoveTo(size_t thread) {
@@ -104,7 +108,8 @@ void Session::PrepareMove() {
   const bool stalled = now - *draining_since_ >= kLongestDrainStall;
   if (!stalled && CanMove()) return context_.switchboard.LookAgain(id_);
   draining_since_.reset();
-  drain_after_ = now + (stalled ? kDrainAgainAfterStall : kDrainAgainAfter);
+  if (stalled) stall_pause_ = std::clamp(2 * stall_pause_, kDrainAgainAfterStall, kLongestStallPause);
+  drain_after_ = now + (stalled ? stall_pause_ : kDrainAgainAfter);
 }
 
 void Session::Move() {
@@ -140,7 +145,7 @@ size_t Session::OnInput(const Bytes& input) {
   input_.Clear();
   if (const uint64_t received = consumed_ + input.size(); received > received_) {
     dispatcher_.connection_tracker().OnInput(received, consumed_ == received_ && dispatcher_.at_rest(),
-                                             in_round ? kRoundGap : Duration());
+                                             in_round ? kFlushBeat : Duration());
     dispatcher_.quarantine_check().OnInput();
     orders().outage_clock().OnArrival(received, context_.now);
     if (AwaitsProof() && consumed_ == received_) NoteReading();

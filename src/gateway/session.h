@@ -97,6 +97,7 @@ class Session final : StreamHandler {
   std::optional<Instant> draining_since_;  // While it takes no commands, in order to move. Each reply renews it.
   uint64_t replies_in_drain_ = 0;
   Instant drain_after_;
+  Duration stall_pause_{};  // It doubles with each drain that stalls.
 
   bool paused_ = false;
   bool yields_ = false;        // It takes no command until the loop's next turn.

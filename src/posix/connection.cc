@@ -74,9 +74,11 @@ class Connection::Handle final : public Stream {
   }
   Address remote() const override { return self_->remote_; }
   Address local() const override {
+    if (!self_->socket_) return {};
+    if (self_->local_) return *self_->local_;
     Endpoint own;
-    const bool known = getsockname(self_->socket_.get(), own.raw(), &own.size) == 0;
-    return known && own.family() != AF_UNIX ? ToAddress(own) : Address();
+    if (getsockname(self_->socket_.get(), own.raw(), &own.size) != 0) return {};
+    return self_->local_.emplace(own.family() != AF_UNIX ? ToAddress(own) : Address());
   }
   void Trust() override { self_->strangers_ = nullptr; }
 

@@ -86,6 +86,7 @@ class Connection final : public EventLoop::Watcher, public std::enable_shared_fr
   InputBuffer input_;
   OutputQueue output_;
   Address remote_;
+  std::optional<Address> local_;  // Once it has been asked for.
   std::shared_ptr<void> dialler_;
   Fd socket_;
   std::unique_ptr<Transport> transport_;

@@ -18,7 +18,8 @@ constexpr size_t kWatcherBytes = 320;  // About a connection's.
 
 constexpr Duration kStreamGap = 1ms;
 constexpr Duration kLeadOfBeat = 1ms;
-constexpr Duration kLookGap = kFlushBeat / 2;
+// If the input of a beat takes longer, what comes of it would miss that beat.
+constexpr Duration kLongestLook = 700us;
 
 // Each watcher makes a system call, which is time enough for the next two to arrive from memory.
 template <class Item, class Projection>
@@ -42,6 +43,12 @@ Instant BootClock() {
   timespec now{};
   clock_gettime(CLOCK_BOOTTIME, &now);
   return Instant(std::chrono::seconds(now.tv_sec) + Duration(now.tv_nsec));
+}
+
+Duration ThreadCpuTime() {
+  timespec used{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+  return std::chrono::seconds(used.tv_sec) + Duration(used.tv_nsec);
 }
 
 Result<std::unique_ptr<EventLoop>> EventLoop::Create() {
@@ -106,17 +113,22 @@ void EventLoop::WatchAtBeats(int fd, uint32_t events, Watcher& watcher, Duration
 void EventLoop::AwaitBeat() {
   if (at_beats_.empty() || std::exchange(awaits_beat_, true)) return;
   const Duration wall = std::chrono::system_clock::now().time_since_epoch();
-  After(kLookGap - (wall + kLeadOfBeat) % kLookGap, [this] { OnBeat(); });
+  const Duration cost_of_beat = (look_cost_ + earlier_look_cost_) / (looks_twice_ ? 1 : 2);
+  looks_twice_ = cost_of_beat > kLongestLook;
+  const Duration gap = looks_twice_ ? kFlushBeat / 2 : kFlushBeat;
+  After(gap - (wall + kLeadOfBeat) % gap, [this] { OnBeat(); });
 }
 
 void EventLoop::OnBeat() {
   awaits_beat_ = false;
+  const Duration began = ThreadCpuTime();
   const int most = static_cast<int>(events_.size());
   for (size_t rounds = at_beats_.size() / events_.size() + 1; rounds > 0; --rounds) {
     const int count = epoll_wait(beat_epoll_.get(), events_.data(), most, 0);
     Deliver(count);
     if (count < most) break;
   }
+  earlier_look_cost_ = std::exchange(look_cost_, ThreadCpuTime() - began);
   const Instant now = BootClock();
   std::erase_if(at_beats_, [&](const auto& entry) {
     return entry.second.until <= now && MoveWatch(entry.first, entry.second.event, beat_epoll_, epoll_);

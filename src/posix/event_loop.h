@@ -19,6 +19,7 @@
 namespace tercet::posix {
 
 Instant BootClock();
+Duration ThreadCpuTime();
 
 // One turn: ready descriptors, tasks from other threads, due timers, posted tasks, and last the output.
 // Only Submit and Stop may be called from other threads.
@@ -42,7 +43,7 @@ class EventLoop {
   void Unwatch(int fd, Watcher& watcher);
 
   // For this long, the descriptor does not wake the loop, which looks at it only a millisecond before each kFlushBeat,
-  // and halfway between those. Zero ends that. Requires: it is watched, for these events.
+  // and halfway between those while there is much to read. Zero ends that. Requires: it is watched, for these events.
   void WatchAtBeats(int fd, uint32_t events, Watcher& watcher, Duration length);
 
   // Holds a loop that would wake more often than this, for long, to one turn in each `gap`.
@@ -103,6 +104,9 @@ class EventLoop {
   Fd beat_epoll_;
   std::map<int, AtBeats> at_beats_;
   bool awaits_beat_ = false;
+  bool looks_twice_ = false;  // In each beat.
+  Duration look_cost_{};
+  Duration earlier_look_cost_{};
   Fd alarm_;
   Fd doorbell_;
   std::array<epoll_event, 512> events_{};

@@ -62,7 +62,7 @@ std::optional<FarEnd> Describe(const Address& own, const Address& other, uint64_
       {.nlmsg_len = sizeof(request), .nlmsg_type = SOCK_DIAG_BY_FAMILY, .nlmsg_flags = NLM_F_REQUEST},
       {.sdiag_family = static_cast<uint8_t>(source->family()),
        .sdiag_protocol = IPPROTO_TCP,
-       .idiag_ext = 1 << (INET_DIAG_INFO - 1),
+       .idiag_ext = static_cast<uint8_t>(undelivered > 0 ? 1 << (INET_DIAG_INFO - 1) : 0),
        .id = {.idiag_sport = htons(own.port),
               .idiag_dport = htons(other.port),
               .idiag_cookie = {INET_DIAG_NOCOOKIE, INET_DIAG_NOCOOKIE}}}};

@@ -75,11 +75,7 @@ class Impl final : public PosixRuntime {
 
   Instant Now() override { return BootClock(); }
   Duration WallClock() override { return std::chrono::system_clock::now().time_since_epoch(); }
-  Duration LoopCpuTime() override {
-    timespec used{};
-    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
-    return std::chrono::seconds(used.tv_sec) + std::chrono::nanoseconds(used.tv_nsec);
-  }
+  Duration LoopCpuTime() override { return posix::ThreadCpuTime(); }
 
   // The kernel starts the bound at its highest value, and lets it grow back to that if no daemon lowers it. The flag
   // STA_UNSYNC tells less: chrony leaves it set unless the kernel is to write the hardware clock.

@@ -64,7 +64,7 @@ TEST_P(Streams, ThatAreReadAtBeatsGetAllTheirInputInFewPiecesAndThenTheirEnd) {
     pieces += std::exchange(seen, received) != received ? 1 : 0;
     return received == 400;
   }));
-  EXPECT_LE(pieces, 2 + (runtime_->Now() - began) / (kFlushBeat / 2));
+  EXPECT_LE(pieces, 2 + (runtime_->Now() - began) / kFlushBeat);
 
   accepted_->ReadAtBeats(1ms);
   Idle();

@@ -75,6 +75,7 @@ using EncodedTypes = std::tuple<
     restore::AskChart, restore::Inspect, restore::Begin, restore::Load, restore::Shift, restore::Apply, restore::AskFences,
     // Between a gateway and a node.
     resp::link::Greeting, resp::link::Welcome, resp::link::Hail, resp::link::Sightings, resp::link::KnownGateways::Saved, Settled, resp::SlotTable,
+    resp::SlotTableStep,
     // Between a gateway's old and new process.
     cli::Offer, cli::Passenger, cli::SiblingNote>;
 // clang-format on

@@ -12,7 +12,7 @@
 namespace tercet::gateway {
 
 // A new folder proves nothing: the gateway before this one may have crashed, and its folder been lost. So the nodes are
-// asked. Each link tells its node of the gateway before it carries a request, and once a second from then on.
+// asked. Each link tells its node of the gateway before it carries a request, and every few seconds from then on.
 //
 // The rule: a start with a new folder follows a crash, unless every gateway that a node knows, and whose reach overlaps
 // this one's, has either stopped cleanly or is still alive. Names, folders and addresses play no part.

@@ -7,8 +7,7 @@
 namespace tercet::resp::link {
 namespace {
 
-constexpr Duration kTick = 100ms;
-constexpr uint32_t kMostSilentTicks = 60s / kTick;
+constexpr uint32_t kMostSilentTicks = 60s / Sender::kTick;
 constexpr size_t kBytesPerTurn = 256 * kKiB;
 // Past this, requests that can't start go back to the gateway, so that the link stays open for those that can.
 constexpr size_t kMostWaitingBytes = 32 * kMiB;
@@ -37,7 +36,6 @@ void Sender::Attach(std::unique_ptr<Stream> stream, uint64_t generation, SharedP
               {.id = ++context_.connections_received, .address = address_, .permit = permit_, .via_gateway = true},
               stream_->local());
   links_.Greet(*stream_, {permit_});
-  ticker_.emplace(context_.runtime, kTick, [this] { Tick(); });
   stream_->SetHandler(this);
 }
 
@@ -55,12 +53,11 @@ void Sender::Detach() {
   --context_.connections;
   card_.Withdraw();
   stream_.reset();
-  ticker_.reset();
   life_.Reset();
   queue_.Clear();
   input_.Clear();
   output_.Clear();
-  requests_ = replies_ = replies_heard_ = skip_bytes_ = silent_ticks_ = 0;
+  requests_ = replies_ = replies_heard_ = skip_bytes_ = edition_told_ = silent_ticks_ = 0;
   roll_call_told_.reset();
   for (const auto& [number, remote_session] : remote_sessions_) remote_session->Orphan();
 }
@@ -152,6 +149,7 @@ bool Sender::OnRequest(const Header& header, std::optional<std::string_view> bod
 bool Sender::OnHail(const Bytes& body) {
   const Result<Hail> hail = Decode<Hail>(body);
   if (!hail) return false;
+  context_.runtime.Count("resp.link.hails");
   replies_heard_ = hail->replies_heard;
   if (hail->presence) {
     if (!roll_call_told_) roll_call_told_ = 0;
@@ -160,17 +158,29 @@ bool Sender::OnHail(const Bytes& body) {
     if (const auto sightings = hail->wants_sightings ? gateways.Ask(*hail->presence) : std::nullopt)
       WriteFrame(*stream_, {.kind = Kind::kSightings}, Encode(*sightings));
   }
-  if (hail->slot_table_known && hail->slot_table_known != links_.slot_table().digest) {
-    WriteFrame(*stream_, {.kind = Kind::kSlotTable, .mark = links_.slot_table().digest}, links_.slot_table().encoded);
+  if (!hail->slot_table_known || !TellSlotTable(*hail))
+    WriteFrame(*stream_, {.kind = Kind::kBeat, .number = links_.time()});
+  return true;
+}
+
+bool Sender::TellSlotTable(const Hail& hail) {
+  SlotTableSource& source = links_.slot_table();
+  source.Refresh();
+  const uint64_t told = std::exchange(edition_told_, source.edition());
+  if (hail.slot_table_known == source.digest()) return false;
+  Header header{.kind = Kind::kSlotTable, .mark = source.digest(), .number = links_.time()};
+  if (hail.nodes_known && told != 0) {
+    header.kind = Kind::kSlotTableStep;
+    WriteFrame(*stream_, header, Encode(source.StepFrom(told, *hail.nodes_known)));
   } else {
-    WriteFrame(*stream_, {.kind = Kind::kBeat, .number = time_});
+    WriteFrame(*stream_, header, source.encoded());
   }
   return true;
 }
 
 uint64_t Sender::Reply(Header header, resp::Reply* reply, std::string_view plain) {
   header.size = static_cast<uint32_t>(reply != nullptr ? reply->size() : plain.size());
-  header.number = time_;
+  header.number = links_.time();
   if (reply == nullptr) {
     WriteFrame(*stream_, header, plain);
   } else {
@@ -183,8 +193,9 @@ uint64_t Sender::Reply(Header header, resp::Reply* reply, std::string_view plain
 }
 
 void Sender::Tick() {
-  time_ = Moment::TimeOf(context_.runtime.Now());
-  output_.Set(context_.reply_bytes, stream_->queued_bytes());
+  if (!stream_) return;
+  // Whatever makes output also counts it, or follows input.
+  if (silent_ticks_ == 0 || replies_at_tick_ != replies_ || output_.bytes() > 0) output_.Set(context_.reply_bytes, stream_->queued_bytes());
   const bool busy = requests_ > replies_ || input_.bytes() > 0 || skip_bytes_ > 0;
   // A request that has stopped halfway gets no beats, so that the gateway sees a link that is broken one way.
   const bool moving = requests_ > replies_ || silent_ticks_ == 0;

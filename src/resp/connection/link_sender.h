@@ -18,6 +18,8 @@ class Links;
 // requests on a new link can't pass those that came on the old.
 class Sender final : StreamHandler {
  public:
+  static constexpr Duration kTick = 100ms;
+
   // `name` is its name in the log, which no other login can take.
   Sender(Context& context, Links& links, uint64_t name) : context_(context), links_(links), name_(name) {}
   ~Sender() override { Detach(); }
@@ -26,7 +28,8 @@ class Sender final : StreamHandler {
   void Attach(std::unique_ptr<Stream> stream, uint64_t generation, SharedPermit permit);
   // Its login is now worth this. With no permit the link ends, and otherwise the gateway hears of any change.
   void Renew(SharedPermit permit);
-  // Call it once a second.
+  // Call the first every kTick, and the second once a second.
+  void Tick();
   void TickCard() { card_.Tick(input_.bytes() + waiting_bytes_, stream_ ? stream_->queued_bytes() : 0); }
   uint64_t generation() const { return generation_; }
   bool finished() const { return !stream_ && remote_sessions_.empty(); }
@@ -54,9 +57,10 @@ class Sender final : StreamHandler {
   bool OnRequest(const Header& header, std::optional<std::string_view> body);
   bool OnFrame(const Frame& frame, const Bytes& input);
   bool OnHail(const Bytes& body);
+  // Returns false if the gateway has it already.
+  bool TellSlotTable(const Hail& hail);
   void Detach();
   void Resume();
-  void Tick();
 
   Context& context_;
   Links& links_;
@@ -79,10 +83,9 @@ class Sender final : StreamHandler {
   Charge input_;
   Charge output_;
   uint32_t silent_ticks_ = 0;
-  uint32_t time_ = 0;  // As in Moment, at the last tick.
+  uint64_t edition_told_ = 0;  // Of the slot table. Zero if none was.
   uint64_t replies_at_tick_ = 0;
   std::optional<uint64_t> roll_call_told_;  // None until the gateway has told its presence.
-  std::optional<Ticker> ticker_;
   Lifetime life_;
 };
 

@@ -4,26 +4,8 @@
 #include "base/hash.h"
 #include "resp/connection/node_host.h"
 #include "resp/connection/remote_session.h"
-#include "resp/link/slot_table.h"
 
 namespace tercet::resp::link {
-namespace {
-
-SlotTable SlotTableOf(const ClusterMap& map, NodeId self) {
-  // A node that has been removed keeps a map that is frozen.
-  if (map.Find(self) == nullptr) return {};
-  SlotTable slot_table{.cluster_id = map.cluster_id, .control = map.control};
-  for (const auto& [id, node] : map.nodes) {
-    if (node.role != Role::kMerge) slot_table.nodes.push_back({id, node.name, node.role, node.address, node.up});
-  }
-  for (const ShardEntry& entry : map.shards) {
-    SlotTable::Shard& shard = slot_table.shards.emplace_back();
-    if (entry.active) shard = {entry.active->epoch, entry.active->owner().node, entry.readers};
-  }
-  return slot_table;
-}
-
-}  // namespace
 
 Verdict Links::Check(const std::vector<std::string>& login) const {
   const NodeHost host(context_);
@@ -60,6 +42,10 @@ void Links::Open(std::unique_ptr<Stream> stream, std::string_view encoded_greeti
   Sender& sender = senders_.try_emplace({id, std::move(greeting->login)}, context_, *this, name).first->second;
   if (greeting->generation < sender.generation()) return context_.runtime.Count("resp.link.greeting_overtaken");
   context_.runtime.Count("resp.link.opened");
+  if (!ticker_) {
+    time_ = Moment::TimeOf(context_.runtime.Now());
+    ticker_.emplace(context_.runtime, Sender::kTick, [this] { TickSenders(); });
+  }
   sender.Attach(std::move(stream), greeting->generation, verdict.permit);
 }
 
@@ -95,12 +81,10 @@ RemoteSession& Links::Seat(Sender& sender, uint32_t number) {
   return *seated;
 }
 
-const Links::EncodedSlotTable& Links::slot_table() {
-  if (const std::pair now(map_.version, map_.control); std::exchange(charted_, now) != now) {
-    slot_table_.encoded = Bytes(Encode(SlotTableOf(map_, context_.options.self)));
-    slot_table_.digest = Hash(slot_table_.encoded.view());
-  }
-  return slot_table_;
+void Links::TickSenders() {
+  time_ = Moment::TimeOf(context_.runtime.Now());
+  for (auto& [key, sender] : senders_) sender.Tick();
+  if (senders_.empty()) ticker_.reset();
 }
 
 }  // namespace tercet::resp::link

@@ -10,6 +10,7 @@
 #include "resp/connection/known_gateways.h"
 #include "resp/connection/link_sender.h"
 #include "resp/connection/occupant.h"
+#include "resp/connection/slot_table_source.h"
 #include "resp/link/tunnel.h"
 
 namespace tercet::resp::link {
@@ -17,10 +18,6 @@ namespace tercet::resp::link {
 // The links that gateways have opened to a node. Each has the rights of a client with the same login, and no more.
 class Links {
  public:
-  struct EncodedSlotTable {
-    Bytes encoded;
-    uint64_t digest = 0;
-  };
   // Makes an occupant for a free seat of the server.
   using Seater = Callback<Function<std::unique_ptr<Occupant>(SessionId)>>;
 
@@ -39,11 +36,14 @@ class Links {
   RemoteSession& Seat(Sender& sender, uint32_t number);
   Tenures& tenures() { return tenures_; }
   KnownGateways& gateways() { return gateways_; }
-  const EncodedSlotTable& slot_table();
+  SlotTableSource& slot_table() { return slot_table_; }
+  // As in Moment, at the last tick.
+  uint32_t time() const { return time_; }
 
  private:
   Verdict Check(const std::vector<std::string>& login) const;
   void Relay(std::unique_ptr<Stream> stream, Greeting greeting);
+  void TickSenders();
 
   Context& context_;
   const ClusterMap& map_;
@@ -52,8 +52,9 @@ class Links {
   KnownGateways gateways_{context_.runtime};
   std::map<std::pair<uint64_t, std::vector<std::string>>, Sender> senders_;  // By their ids and logins.
   std::list<Tunnel> tunnels_;
-  EncodedSlotTable slot_table_;
-  std::optional<std::pair<uint64_t, ControlState>> charted_;
+  SlotTableSource slot_table_{map_, context_.options.self};
+  uint32_t time_ = 0;
+  std::optional<Ticker> ticker_;  // One for all senders, so that they share a wake-up.
 };
 
 }  // namespace tercet::resp::link

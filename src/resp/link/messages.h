@@ -39,13 +39,15 @@ struct Welcome {
   bool knows_gateways = false;  // It heeds a hail's presence. Release 0.5.0 does not.
 };
 
-// Sent about once a second. The answer is a kSlotTable or a kBeat.
+// Sent about once a second, and more seldom on a link that rests. The answer is a kBeat, or tells of the slot table.
 struct Hail {
   uint64_t replies_heard = 0;                // On this link.
   std::optional<uint64_t> slot_table_known;  // Asks for the slot table, unless it has this digest.
   std::optional<Presence> presence;
   uint64_t roll_call_heard = 0;  // On this link.
   bool wants_sightings = false;  // They come before the answer, if the node can tell yet.
+  // Allows a kSlotTableStep, which nodes before version 5 never send. It is the gateway's DigestOfNodes.
+  std::optional<uint64_t> nodes_known;
 };
 
 enum class Kind : uint8_t {
@@ -70,6 +72,7 @@ enum class Kind : uint8_t {
   // These two come only to a gateway that has told its presence.
   kSightings = 22,  // The body is a Sightings.
   kRollCall = 23,   // It asks for a hail. `mark` is its number.
+  kSlotTableStep = 24,  // The body is a SlotTableStep, and `mark` the digest of the node's whole table.
 };
 
 enum Flag : uint8_t {

@@ -17,6 +17,8 @@ struct SlotTable {
     bool up = false;
   };
   struct Shard {
+    friend bool operator==(const Shard&, const Shard&) = default;
+
     Epoch epoch;  // Zero while it has no owner.
     NodeId owner{};
     std::vector<NodeId> readers;
@@ -27,5 +29,20 @@ struct SlotTable {
   std::vector<Shard> shards;
   ControlState control = ControlState::kOk;
 };
+
+// What has changed in a node's slot table since it last told the same link of it.
+struct SlotTableStep {
+  struct Change {
+    ShardId shard = 0;
+    SlotTable::Shard entry;
+  };
+
+  uint64_t shard_count = 0;
+  std::vector<Change> changes;
+  std::vector<SlotTable::Node> nodes;  // All of them, or none if the gateway has the same.
+  ControlState control = ControlState::kOk;
+};
+
+uint64_t DigestOfNodes(const SlotTable& table);
 
 }  // namespace tercet::resp
