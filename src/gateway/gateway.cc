@@ -26,7 +26,7 @@ class Gateway::Impl final : Switchboard {
             .runtime = runtime, .options = options, .shared = *shared_, .switchboard = *this, .now = runtime.Now()},
         local_(MakeLocalCommands(runtime, context_.options, *shared_)),
         late_stepper_(runtime, [this] { StepWoken(); }),
- stepper_(runtime, [this] { late_stepper_.Request(); }),
+        stepper_(runtime, [this] { late_stepper_.Request(); }),
         link_pools_(context_),
         link_ticker_(runtime, kLinkTick, [this] { TickLinks(); }),
         session_ticker_(runtime, 1s, [this] { TickSessions(); }) {}

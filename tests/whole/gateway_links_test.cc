@@ -1,5 +1,6 @@
 // What a gateway's links cost while they are idle, or while the map changes, and whom their pacing holds up.
 
+#include "gateway/pacing.h"
 #include "whole/harness/gateway_script.h"
 
 namespace tercet::whole::gateway_links_test {
@@ -41,32 +42,33 @@ TEST_F(GatewayLinks, AChangeOfTheMapComesAsAStep) {
   world.RunFor(10s);
   const uint64_t fetched = gateway.counter("gateway.chart_fetched");
   const uint64_t bytes = gateway.counter("gateway.slot_table_bytes");
-  cluster.host(cluster.OwnerOf("k")).Kill();
+  cluster.host(cluster.controllers().front()).Kill();
+  ASSERT_TRUE(world.RunUntil([&] { return gateway.counter("gateway.chart_fetched") > fetched; }, 30s));
+  EXPECT_LT(gateway.counter("gateway.slot_table_bytes") - bytes, whole / 10);
   UseEveryShard();
-  ASSERT_GT(gateway.counter("gateway.chart_fetched"), fetched);
-  EXPECT_LT(gateway.counter("gateway.slot_table_bytes") - bytes,
-            (gateway.counter("gateway.chart_fetched") - fetched) * whole * 3 / 4);
 }
 
-TEST_F(GatewayLinks, OnlyAReaderThatDoesNotWaitForEachReplyWaitsForRounds) {
-  UseEveryShard();
-  const auto time_reads = [this] {
-    const Instant began = world.Now();
-    for (int i = 0; i < 100; ++i) EXPECT_EQ(app.Call({"GET", cluster.TagIn(0)}), "v");
-    return (world.Now() - began) / 100;
-  };
-  const Duration alone = time_reads();
-  world.ForceChaos("gateway.stream", true);
-  EXPECT_LT(time_reads(), alone + 100us);
+TEST(ClientPace, OnlyAClientThatSendsWhileItIsOwedRepliesWaitsForRounds) {
+  const Instant now(1h);
+  gateway::ClientPace pace;
+  for (int i = 0; i < 100; ++i) pace.OnInput({.writes = 100}, now);
+  EXPECT_TRUE(pace.pipelines(now));
+  EXPECT_FALSE(pace.patient(now));
+  pace.OnInput({.overlaps = true, .reads = 1}, now);
+  EXPECT_TRUE(pace.patient(now));
+  EXPECT_FALSE(pace.patient(now + 1s));
+}
 
-  for (int i = 0; i < 10; ++i, world.RunFor(50us)) app.Send({"GET", cluster.TagIn(0)});
-  for (int i = 0; i < 10; ++i) ASSERT_EQ(app.Next(), "v");
-  const Duration in_rounds = time_reads();
-  EXPECT_GT(in_rounds, alone + 500us);
-  EXPECT_LT(in_rounds, alone + 2 * kFlushBeat);
-
-  world.RunFor(1s);
-  EXPECT_LT(time_reads(), alone + 100us);
+TEST(ClientPace, RoundsDoNotCapTheRateOfALoaderOrADeepReader) {
+  const Instant now(1h);
+  for (const gateway::ClientPace::Input input :
+       {gateway::ClientPace::Input{.overlaps = true, .ample = true, .writes = 500}, {.overlaps = true, .reads = 50}}) {
+    gateway::ClientPace pace;
+    for (int i = 0; i < 100; ++i) pace.OnInput({.overlaps = true, .writes = 1}, now);
+    ASSERT_TRUE(pace.patient(now));
+    pace.OnInput(input, now);
+    EXPECT_FALSE(pace.patient(now));
+  }
 }
 
 }  // namespace

@@ -195,7 +195,8 @@ uint64_t Sender::Reply(Header header, resp::Reply* reply, std::string_view plain
 void Sender::Tick() {
   if (!stream_) return;
   // Whatever makes output also counts it, or follows input.
-  if (silent_ticks_ == 0 || replies_at_tick_ != replies_ || output_.bytes() > 0) output_.Set(context_.reply_bytes, stream_->queued_bytes());
+  if (silent_ticks_ == 0 || replies_at_tick_ != replies_ || output_.bytes() > 0)
+    output_.Set(context_.reply_bytes, stream_->queued_bytes());
   const bool busy = requests_ > replies_ || input_.bytes() > 0 || skip_bytes_ > 0;
   // A request that has stopped halfway gets no beats, so that the gateway sees a link that is broken one way.
   const bool moving = requests_ > replies_ || silent_ticks_ == 0;

@@ -70,8 +70,8 @@ enum class Kind : uint8_t {
   kRefusal = 20,
   kNeedsRoom = 21,  // The same, because its reply would be `mark` bytes.
   // These two come only to a gateway that has told its presence.
-  kSightings = 22,  // The body is a Sightings.
-  kRollCall = 23,   // It asks for a hail. `mark` is its number.
+  kSightings = 22,      // The body is a Sightings.
+  kRollCall = 23,       // It asks for a hail. `mark` is its number.
   kSlotTableStep = 24,  // The body is a SlotTableStep, and `mark` the digest of the node's whole table.
 };
 
