@@ -10,6 +10,7 @@ namespace {
 using State = PendingRequest::State;
 
 constexpr uint64_t kLeastWindow = resp::kMaxCommandsInFlight / 8;
+constexpr uint64_t kFewReplies = 8;
 constexpr size_t kOrderOverhead = 2 * sizeof(PendingRequest);
 
 const Bytes kNoText;
@@ -377,7 +378,12 @@ void RequestQueue::FitWindow() {
 
 void RequestQueue::Advance(Stream* output, bool news) {
   if (!troubles_.empty()) Retry(news);
-  Deliver(output);
+  if (output != nullptr && AwaitsRestOfRound()) {
+    context_.switchboard.LookAgain(session_);
+  } else {
+    few_replies_since_.reset();
+    Deliver(output);
+  }
   written_.OnAnswered(head_);
   ReleaseRequest(texts_.Release(head_));
   const bool shrunk = ring_.ShrinkIfCrowded(head_, tail_);
@@ -386,6 +392,19 @@ void RequestQueue::Advance(Stream* output, bool news) {
   FitWindow();
   room_.NoteUnsent(output != nullptr ? output->queued_bytes() : 0);
   if (!cramped_.empty()) Uncramp();
+}
+
+bool RequestQueue::AwaitsRestOfRound() {
+  if (!context_.streaming || !patient_ || tail_ - head_ < 2 * kFewReplies) return false;
+  uint64_t next = head_;
+  while (next < head_ + kFewReplies && At(next).state == State::kDone) ++next;
+  const PendingRequest& awaited = At(next);
+  if (next == head_ || awaited.state != State::kSent || !awaited.writes() || next == head_ + kFewReplies ||
+      awaited.sent - At(head_).sent >= kRoundGap) {
+    return false;
+  }
+  if (!few_replies_since_) few_replies_since_ = context_.now;
+  return context_.now - *few_replies_since_ < kFlushBeat;
 }
 
 void RequestQueue::Deliver(Stream* output) {

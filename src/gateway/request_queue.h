@@ -187,6 +187,9 @@ class RequestQueue {
   void FitWindow();
   void Send(uint64_t sequence, const Router::Route& route, bool leads);
   void Uncramp();
+  // A stream's replies keep their order, so the first owners to commit a round's writes free only a few of them. Those
+  // are not worth a packet, and briefly wait for the rest.
+  bool AwaitsRestOfRound();
   void Deliver(Stream* output);
 
   // orders_in_trouble.cc has the rest: what waits, is sent again or is given up.
@@ -248,6 +251,7 @@ class RequestQueue {
   Instant fault_at_;  // An order last lost its link, or was turned back though its slot had not moved.
   uint64_t window_ = resp::kMaxCommandsInFlight;
   Instant narrow_until_;
+  std::optional<Instant> few_replies_since_;
   Ring<Slot> cramped_;  // Lanes that wait for room for a reply.
   ReplyRoom room_{context_};
   RequestTexts texts_{context_.spare_chunks};
