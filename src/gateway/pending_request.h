@@ -42,9 +42,9 @@ struct PendingRequest {
   uint8_t flags = 0;            // What the client wishes: link::kWrites, kResp3, kFromBackup and kLocal.
   uint8_t sent_flags = 0;       // What the node was told.
   uint8_t room = 0;             // As in link::Header.
+  bool in_doubt = false;        // It is a write that may have been applied.
   bool awaited : 1 = false;     // As in Link::Send.
   bool lone : 1 = false;        // As in Context::lone_requests.
-  bool in_doubt : 1 = false;    // It is a write that may have been applied.
   bool lost : 1 = false;        // The link of its last sending ended before the reply came.
   bool withheld : 1 = false;    // It is not run any more. While it is in doubt, owners are only asked for its receipt.
   uint8_t owners_outlived = 0;  // Before that sending.
