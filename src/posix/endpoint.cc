@@ -1,5 +1,6 @@
 #include "posix/endpoint.h"
 
+#include <arpa/inet.h>
 #include <fmt/core.h>
 #include <netdb.h>
 #include <netinet/in.h>
@@ -31,6 +32,12 @@ Result<std::vector<Endpoint>> LookUp(const Address& address, int flags) {
 }  // namespace
 
 std::optional<Endpoint> NumericEndpoint(const Address& address) {
+  // A gateway may ask twice for each write, and the general way costs as much as a system call.
+  Endpoint plain{.size = sizeof(sockaddr_in)};
+  auto* const ipv4 = reinterpret_cast<sockaddr_in*>(plain.raw());
+  ipv4->sin_family = AF_INET;
+  ipv4->sin_port = htons(address.port);
+  if (inet_pton(AF_INET, address.host.c_str(), &ipv4->sin_addr) == 1) return plain;
   const auto endpoints = LookUp(address, AI_NUMERICHOST);
   return endpoints ? std::optional(endpoints->front()) : std::nullopt;
 }
