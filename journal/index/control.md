@@ -25,12 +25,14 @@ These are the [journal](../README.md)'s pages on failure detection, placement, s
 | Page | Kind | State |
 |---|---|---|
 | [Settings that belong to the cluster](../cluster-settings.md) | decision | current |
+| [How many shards a new cluster gets](../default-shards.md) | decision | current |
 | [Descriptors and addresses](../descriptors-and-addresses.md) | decision | current |
 | [An etcd that takes smaller transactions](../etcd-transaction-size.md) | decision | current |
 | [Deciding that a node is down](../failure-detection.md) | decision | current |
 | [Handing a top over before a planned move](../hand-off-before-a-move.md) | decision | current |
 | [Keeping a node's peers few](../locality.md) | decision | current |
 | [Names and machines](../machines.md) | decision | current |
+| [One plan and one budget for moves](../one-plan.md) | decision | current |
 | [The owners' lease](../owner-lease.md) | decision | current |
 | [When a shard may change](../pace.md) | decision | current |
 | [Why slots paused](../pauses.md) | decision | current |
