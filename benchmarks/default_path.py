@@ -62,7 +62,9 @@ class Load:
         result = self._run(f"--rate {asked:.0f}", warmup, seconds)
         total = result["total"]
         gateway_us = 1e6 * total["cpu_seconds"].get("gateway", 0) / total["write"]["keys"]
-        return figures_of(result, self._case) | {"gateway_us": gateway_us, "errors": sum(total["errors"].values())}
+        # BACKLOG is the generator's own, for a request that it could not send. The p99 counts those as late.
+        errors = sum(count for kind, count in total["errors"].items() if kind != "BACKLOG")
+        return figures_of(result, self._case) | {"gateway_us": gateway_us, "errors": errors}
 
     def read_back(self) -> None:
         if not self._options.no_read_back:

@@ -71,9 +71,10 @@ MiB of tops in memory, against about 128 with the small memtables.
 A failover takes as long as before, since an heir replays the log whatever the dead owner had flushed. **After a crash of
 all nodes, reads come about a second later, so we missed the goal that no restart grows.** It follows from the gain: what
 was never written out must be replayed. By proportion, full tops of 1 GiB would cost about 3 s on that machine. A backup
-that restarts alone also replays more before it answers, which was not timed.
+that restarts alone also replays more: it answered reads after 5.2 s against 3.6 with 810 MiB of tops, and after 1.9
+against 1.4 with 230. The other backup serves meanwhile.
 
-`memtable_bytes=256MiB` on the write nodes alone gives the old time back. It costs 2% of all CPU by the pair above, and 5%
+`memtable_bytes=256MiB` on the write nodes alone gives the owners' old time back. It costs 2% of all CPU by the pair above, and 5%
 by [the earlier one](tops-in-memory.md#what-it-gained) at a higher rate. We chose the CPU, which is paid all day.
 
 ## The test that failed now and then

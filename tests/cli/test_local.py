@@ -222,4 +222,4 @@ def test_status_says_that_zones_are_unknown_until_one_is_named(tmp_path):
 
 def test_the_help_gives_each_commands_own_default_for_shards():
     assert "A power of two. Default: 64." in tercet("local", "up", "--help").stdout
-    assert "fixed for good. Default: 1024." in tercet("control", "--help").stdout
+    assert "fixed for good. Default: 256." in tercet("control", "--help").stdout
