@@ -14,6 +14,7 @@ constexpr uint64_t kGroupRoom = 2 * kSmallRoom;
 constexpr uint64_t kMostExpandedBytes = 64 * kKiB;  // A larger value may want a worker.
 constexpr size_t kRecordsAhead = 4;                 // To prefetch.
 constexpr size_t kKeptRecords = 256;
+constexpr size_t kMostKeptKeyBytes = 4 * kKiB;  // By a record that is not in use.
 constexpr Duration kTrimEvery = 1s;
 
 static_assert(kKeysAtOnce <= deep::kMostAskedKeys);
@@ -128,7 +129,7 @@ class alignas(kCacheLineBytes) ReadStage::Read final : public deep::KeyAsker, pu
   void StartAgain(std::optional<Error> error = std::nullopt) {
     if (given_) return End(Answer{{{.withheld = true}}});
     ReadQueue::Read again{.deadline = deadline_, .error = std::move(error)};
-    if (keeps_position_) again.position = least_;
+    if (keeps_position_ && confirmed_) again.position = least_;
     AnswerCallback done;
     if (is_get_) {
       again.query = {.keys = {key(0)}, .room = kSmallRoom};
@@ -325,7 +326,10 @@ class alignas(kCacheLineBytes) ReadStage::Read final : public deep::KeyAsker, pu
       more_->rows.clear();
       stage_.memory_.early_bytes -= std::exchange(more_->held_bytes, 0);
     }
-    if (!awaits_confirmation_ && !awaits_deep_) stage_.free_.push_back(this);
+    if (awaits_confirmation_ || awaits_deep_) return;
+    const bool used_more = !is_get_ || key_bytes_ >= short_key_.size();
+    if (used_more && more_->keys.capacity() + more_->query.keys.bytes() > kMostKeptKeyBytes) more_.reset();
+    stage_.free_.push_back(this);
   }
 
   Progress progress_ = Progress::kEnded;
