@@ -20,9 +20,20 @@ constexpr Duration kAveragedOver = 250ms;
 // The averages need this long to show a load that has just begun, and the next to show one that was just packed.
 constexpr Duration kSteadyFor = 1s;
 constexpr Duration kBetweenPackings = 400ms;
-constexpr Duration kSpreadFor = 2s;
+// Each spread is a hiccup for clients. So its length doubles whenever the packing before it did not last.
+constexpr Duration kShortestSpread = 2s;
+constexpr Duration kLongestSpread = 64s;
+constexpr Duration kPackingLasted = 30s;
 
 }  // namespace
+
+void ThreadPacker::NoteSpread(Instant now) {
+  if (const Instant packed_at = loads_.packed_at.exchange({}); packed_at != Instant()) {
+    const Duration doubled = now - packed_at < kPackingLasted ? 2 * loads_.spread_for.load() : Duration();
+    loads_.spread_for = std::clamp(doubled, kShortestSpread, kLongestSpread);
+  }
+  loads_.pack_after = now + loads_.spread_for.load();
+}
 
 ThreadPacker::Verdict ThreadPacker::Observe(const Sample& sample) {
   using Seconds = std::chrono::duration<double>;
@@ -40,7 +51,7 @@ ThreadPacker::Verdict ThreadPacker::Observe(const Sample& sample) {
   if (load < kFull) rested_at_ = now;
   if (load < kFull || (sample.times.running - last.times.running) / span < kLeastRunning) paused_at_ = now;
   if (sample.has_guests && (now - paused_at_ >= kFullFor || now - rested_at_ >= kStarvedFor)) {
-    loads_.pack_after = now + kSpreadFor;
+    NoteSpread(now);
     return {Verdict::Kind::kSendGuestsHome};
   }
   Instant pack_after = loads_.pack_after;
@@ -48,7 +59,7 @@ ThreadPacker::Verdict ThreadPacker::Observe(const Sample& sample) {
   for (size_t other = 0; other < thread_; ++other) {
     if (loads_.of_thread[other].load(std::memory_order_relaxed) + std::max(load_, load) > kMostPackedLoad) continue;
     if (!loads_.pack_after.compare_exchange_strong(pack_after, now + kBetweenPackings)) break;
-    quiet_at_ = now;
+    loads_.packed_at = quiet_at_ = now;
     return {Verdict::Kind::kPack, other};
   }
   return {};

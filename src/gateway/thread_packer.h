@@ -13,6 +13,8 @@ namespace tercet::gateway {
 struct ThreadLoads {
   std::array<std::atomic<double>, Options::kMostThreads> of_thread{};
   std::atomic<Instant> pack_after{};
+  std::atomic<Instant> packed_at{};    // Zero once a thread has spread since.
+  std::atomic<Duration> spread_for{};  // How long the latest spread lasts.
 };
 
 // Decides where one thread's pipelining connections are served. Each thread has its own packets to every node, and its
@@ -57,6 +59,8 @@ class ThreadPacker {
   Verdict Observe(const Sample& sample);
 
  private:
+  void NoteSpread(Instant now);
+
   ThreadLoads& loads_;
   const size_t thread_;
   Sample last_;

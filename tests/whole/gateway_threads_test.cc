@@ -64,6 +64,17 @@ TEST_F(GatewayThreads, AStreamIsPackedSlowlyAndGoesHomeAtOnce) {
   ExpectEveryCountInOrder();
 }
 
+TEST_F(GatewayThreads, ALoadThatKeepsFillingAThreadIsPackedEverMoreSeldom) {
+  for (int second = 0; second < 16; ++second) {
+    gateway.thread_load = 0.1;
+    Stream(950ms);
+    gateway.thread_load = 1;
+    Stream(50ms);
+  }
+  EXPECT_THAT(Moves(), testing::AllOf(testing::Ge(4), testing::Le(8)));
+  ExpectEveryCountInOrder();
+}
+
 TEST_F(GatewayThreads, ClientsThatWaitForEachReplyStayWhereTheyAre) {
   for (const Instant end = world.Now() + 3s; world.Now() < end;) ASSERT_EQ(guest->Call({"GET", "k"}), "(nil)");
   EXPECT_EQ(Moves(), 0);
