@@ -1,3 +1,4 @@
+#include "store/bundle.h"
 #include "store/key_search.h"
 #include "store/merged_cursor.h"
 #include "store/range_source.h"
@@ -39,7 +40,11 @@ class Searcher {
     pointers.reserve(sources->size());
     for (RangeSource& source : *sources) pointers.push_back(&source);
 
-    found_.rows.reserve(std::min<size_t>(query_.limit, kUsualRows));
+    if (query_.bundles && !keep_tombstones) {
+      bundle_.emplace();
+    } else {
+      found_.rows.reserve(std::min<size_t>(query_.limit, kUsualRows));
+    }
     size_t live = 0;
     size_t gap = 0;
     for (MergedCursor cursor(std::move(pointers), query_.reverse); cursor.valid();) {
@@ -55,7 +60,13 @@ class Searcher {
         found_.rows.push_back(StopAt({source.key(), true}, query_.reverse));
         break;
       }
-      if (wanted) {
+      const bool may_bundle = with_value && bundle_ && found_.rows.empty();
+      if (may_bundle && state->form == Form::kPlain && ReplyBytes(source.key(), state->size) <= room_ &&
+          bundle_->TryAdd(source.key(), state->stored, state->expires_at)) {
+        room_ -= ReplyBytes(source.key(), state->size);
+        answer_bytes_ += ReplyBytes(source.key(), state->size);
+        if (++live == query_.limit) break;
+      } else if (wanted) {
         Row& row = found_.rows.emplace_back();
         row.key = source.key();
         if (auto filled = Fill(row, *state, source.run(), with_value, !gone); !filled) return Fail(filled.error());
@@ -63,10 +74,12 @@ class Searcher {
         if (gone && gap == 0) row.live = row.deletion = true;
         live += row.live ? 1 : 0;
         found_.cut_short = keep_tombstones && found_.rows.size() - live == Found::kMaxTombstones;
+        if (may_bundle && bundle_->TryAdd(row.key, row.value.view(), row.expires_at)) found_.rows.clear();
         if (live == query_.limit || found_.cut_short) break;
       }
       if (auto next = Step().and_then([&] { return cursor.Next(); }); !next) return Fail(next.error());
     }
+    if (bundle_ && bundle_->count() > 0) found_.rows.insert(found_.rows.begin(), bundle_->Take());
     return std::move(found_);
   }
 
@@ -93,14 +106,6 @@ class Searcher {
 
   Result<> Step() { return allowance_.Spend(Allowance::kStepWork); }
 
-  // Only the oldest runs can be left out: one whose ceiling is low may hide a higher version in an older one.
-  size_t RunsThatMatter(size_t key) const {
-    size_t runs = runs_.size();
-    while (trusts_ceilings_ && runs > 0 && runs_[runs - 1]->info().ceiling.IsBelow(query_.newer[key], query_.keys[key]))
-      --runs;
-    return runs;
-  }
-
   // Decides what it can of the query's keys [first, end).
   Result<> LookUp(size_t first, size_t end) {
     if (auto spent = allowance_.Spend((end - first) * Allowance::kStepWork); !spent) return spent;
@@ -110,19 +115,12 @@ class Searcher {
       const auto entry = std::ranges::lower_bound(newest_, key, {}, &Entry::key);
       if (entry != newest_.end() && entry->key == key) {
         if (auto decided = Decide(i, entry->state, nullptr); !decided) return decided;
-      } else if (const size_t runs = RunsThatMatter(i); runs > 0) {
-        search.Add(key, i, runs);
+      } else {
+        search.Add(key, i, runs_, trusts_ceilings_ ? query_.newer[i] : 0);
       }
     }
-    for (const auto& run : runs_) {
-      if (LocalRun::Of(*run).filter_bytes() > 0) search.Prefetch(LocalRun::Of(*run));
-    }
-    for (auto next = runs_.begin(); next != runs_.end() && !search.empty(); ++next) {
-      const LocalRun& run = LocalRun::Of(**next);
-      const auto decide = [this, &run](size_t i, std::string_view state) { return Decide(i, state, &run); };
-      if (auto searched = search.SearchIn(run, decide); !searched) return searched;
-    }
-    return {};
+    return search.Search(
+        [this](size_t i, std::string_view state, const LocalRun& run) { return Decide(i, state, &run); });
   }
 
   Result<> Decide(size_t index, std::string_view state, const LocalRun* run) {
@@ -167,6 +165,7 @@ class Searcher {
   Allowance allowance_;
   Slab values_;
   Found found_;
+  std::optional<Bundler> bundle_;   // For the first rows of a range.
   uint64_t room_ = RoomOf(query_);  // What is left of it.
   uint64_t answer_bytes_ = 0;
   uint64_t step_entries_ = 0;
