@@ -28,3 +28,8 @@ Another 15% is the look: before a local writer's next call, the gateway asks the
 Skipping it in a crowd would give about 0.6. It was kept, because a local client would then be protected from its library's repeats only as well as a remote one.
 
 What would close the rest is a client that talks to owners itself, or one that pipelines.
+
+## Memory of a large pool
+
+With 4,000 connections that pipeline reads, a gateway with `--memory 64MiB` peaked at 123 to 127 MiB before this work, and at 125 to 134 after, where 128 is promised. Two new flags had made a pending request 8 bytes longer, but packing them changed little.
+Each busy connection also had a slab for its replies, whose unused part was not charged. In a large pool each reply now has its own allocation, and three runs peaked at 106 to 111 MiB.

@@ -307,7 +307,10 @@ void RequestQueue::PrefetchAfter(uint64_t sequence) {
 void RequestQueue::TakeReply(PendingRequest& pending, std::string_view body, const Bytes& input) {
   room_.Observe(pending.sort, body.size());
   if (pending.sort == PendingRequest::Sort::kScan) scan_served_at_ = context_.now;
-  Finish(pending, body.empty() ? Bytes() : Keep(body, input));
+  if (body.empty()) return Finish(pending, {});
+  // The unused part of a slab is not charged, and thousands of busy clients would each have one.
+  const bool exact = context_.has_large_pool() && body.size() < resp::kSmallBytes;
+  Finish(pending, exact ? Bytes::Copy(body) : Keep(body, input));
 }
 
 bool RequestQueue::OnReply(Link& link, const link::Header& header, std::string_view body, const Bytes& input) {
