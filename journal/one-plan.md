@@ -1,3 +1,83 @@
 # One plan and one budget for moves
 
 Area: control. Kind: decision. State: current.
+
+## The problem
+
+A change of 100 shards took 290 to 750 epochs in release 0.5.0. A drain sent shards to their standbys, the leveller spread them, and then standbys were levelled.
+With [eight standbys](standbys.md), that last part ran eight shards at a time, so a join took 27 s to be healthy where it had taken 16.
+Four things paced changes, each by its own rule: turns, a window for each owner, a limit on standbys, and lulls for scans.
+
+## The plan
+
+| Option | Outcome |
+|---|---|
+| Have each move choose its final standby, with no plan | Only reasoned. An owner's quota of standbys depends on shards that it has yet to get, and a drain would still pass through the standbys |
+| A solver for all four duties | Only reasoned. A shard must change one holder at a time, so files gain nothing, and their rules depend on which copies are whole now |
+| Run the old rules to their end on a copy of the model, and make only the difference | Chosen, for owners and standbys. A shard that changes anyway is moved first |
+
+`tests/control/plan_test.cc` has real controllers and stand-in nodes, in three zones, with 1 MiB of log for each shard. Times are simulated.
+
+| Write nodes, shards | Join: epochs for shards, s | Drain: epochs for shards, s |
+|---|---|---|
+| 9, 256 | 48 for 26, 0.7 | 49 for 26, 1.5 |
+| 18, 256 | 26 for 14, 0.5 | 26 for 12, 1.3 |
+| 30, 256 | 15 for 8, 0.4 | 18 for 8, 1.4 |
+| 9, 1,024 | 195 for 108, 2.1 | 194 for 92, 2.6 |
+
+Two for each shard is about the least, since a write node is also the standby of as many shards as it owns.
+A backup takes 1.0 to 1.2. A merge node's join takes up to 1.8, and **its drain 2.3 to 2.5** where zones are as many as holders: its shards first go to a merge node of its own zone, those that are too many go on, and each of those displaces a backup.
+
+**We expected the plan to make gathering needless, and it did not.** Without it, three of the four tests of [peers](locality.md) failed, and a zone that returned left owners four shards apart.
+
+| Gathering | Most peers after short absences (limit 15) | After long ones (14) | Mean after growth (10) |
+|---|---|---|---|
+| None | 18 | 15 | 10.5 |
+| Only of files | 18 | 16 | 10.5 |
+| None, and standbys fill to their whole share | 16 | 15 | 10.3 |
+| As before, inside the plan (chosen) | Passes | Passes | Passes |
+
+**Evenness.** The fullest owner bounds the cluster, and a band of a tenth let a join leave it as full as before. An owner may now have its share and a twentieth, rounded up.
+Rounding that twentieth down left no slack under 20 shards: a kill among 63 owners then moved 10 to 13 of 16 shards a second time, and the most peers rose to 31.
+
+**Found on the way.** A backup that joined one of three zones got about four shards a second, and took 23 s for 85. It waited for the surplus of backups in other zones, which it could never take. That join now takes 2.7 s.
+
+## The budget
+
+`ChangeBudget` has all the rules. Changes at leisure share one place for every 16 shards, and at least 16. A place is held until the shard serves and its log is copied.
+The places halve each second while the slowest owner's commit p99 is over twice what it was before the moves, down to an eighth. That rule has only a unit test, and its numbers were not tuned.
+
+The turns of [pace](pace.md) and the bound for each owner stayed, as parts of it. A budget for the cluster alone would put all of a join on the one new node.
+Lulls went, as scans now outlast changes of epoch.
+
+## Where a failover's pause goes
+
+A [patch](patches/failover-trace.patch) logs each step on one clock. These are single local trials of `benchmarks/tails.py` at a load average of 100 to 150. Figures are the median heir's, in ms from the first sign of the fault.
+
+| | Kill, 256 shards, 40,000 writes/s | Kill, 1,024 shards, 100,000 | Freeze, 1,024 shards, 100,000 |
+|---|---|---|---|
+| Found down | 1 | 1 | 202, after about 400 of silence |
+| Proposal in etcd | 18 | 36 | 259 |
+| Sealed | 21 | 40 | 263 |
+| Opened and activated | 24 | 47 | 268 |
+| Serving | 35 | 66 | 291 |
+| The gateway has the new table | 46 | 75 | 289 |
+| First write committed | 55 | 95 | 330 |
+| The clients' longest pause | 93 | 160 | 1,993 |
+
+We looked for a fixed wait to remove after a kill, and found none. The largest part is the first write to etcd. So nothing was changed, and the 325 ms that was measured at 544,000 writes a second has not been traced.
+A freeze takes about 730 ms, of which 600 are `suspect_after` and a probe. In that trial clients then waited for seconds more, though every heir was committing. The load average had just risen by half, and we did not trace it.
+
+## Links
+
+In the simulator, 385 nodes on as many machines had 10 peers each in placement, and 230 links each after 40 idle seconds. Each node asks all machines for the time in turn, and an idle link stayed for a minute or more.
+
+| Option | |
+|---|---|
+| Ask a fixed few machines | Only reasoned. The time follows most of all machines, and that rule would have to be argued anew |
+| Close every idle link sooner | Only reasoned. Scans and copies would dial again each time |
+| A node with over 32 recent peers closes a link that has carried one question, after 7 s | Chosen: 42 links each |
+
+That is `tercet_fleet --machines 385 --nodes-per-machine 1 --shards 1024 --idle-seconds 40`. The most on one node fell only from 403 to 258. We suspect the three machines that ask all others at the start.
+Clusters of 35 to 100 machines ask more strangers each second, so they may have more links for each node than larger ones, and now dial up to six a second. That was not measured.
+Every node still gets every change of the map.

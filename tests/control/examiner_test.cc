@@ -196,6 +196,80 @@ TEST_F(ExaminationOfMany, AReliefThatDoesNotHelpIsTheLastForFiveMinutesWhoeverLe
   EXPECT_EQ(rig.Owned("write-2"), 0);
 }
 
+// Eight owners on virtual machines, with figures like those of journal/weak-machines.md.
+class StolenCores : public Examination {
+ protected:
+  StolenCores() : Examination(8) {}
+
+  // The delays change every second. A weak node's loop is late only while it has shards, unless `always`.
+  void Run(int seconds, const std::vector<std::string>& weak, bool always = false) {
+    for (const int end = second + seconds; second < end; ++second, rig.world.RunFor(1s)) {
+      for (const auto& [name, seat] : rig.seats()) {
+        const bool late = Contains(weak, name) && (always || rig.Owned(name) > 0) && Hash(name, second / 3) % 5 != 0;
+        const uint64_t percent = 50 + Hash(name, second) % 100;
+        VitalsOf(name) = {.loop_delay_us = (late ? 130 : 12) * percent,
+                          .link_delay_us = (late ? 320 : 65) * percent,
+                          .stall_wait_us = 0,
+                          .loop_busy_percent = busy_percent};
+        rig[name].node->base.load.commit_p99_us = (late ? 3100 : 930) * percent;
+      }
+      if (!weak.empty() && rig.Owned(weak.front()) > 0) ++seconds_with_shards;
+    }
+  }
+
+  uint64_t busy_percent = 65;
+  int second = 0;
+  int seconds_with_shards = 0;
+};
+
+TEST_F(StolenCores, CostANodeAllItsShardsForLongerEachTimeWhoeverLeads) {
+  StartClients();
+  Run(60, {"write-5"});
+  EXPECT_EQ(rig.Owned("write-5"), 0);
+  EXPECT_EQ(rig.StatusOf("write-5")["relief"], "relieved");
+  seconds_with_shards = 0;
+  Run(180, {"write-5"});
+  EXPECT_EQ(seconds_with_shards, 0);
+  Run(180, {"write-5"});
+  EXPECT_THAT(seconds_with_shards, testing::AllOf(testing::Gt(0), testing::Lt(30)));
+  ChangeLeader();
+  Run(720, {"write-5"});
+  EXPECT_EQ(cuts(), 2);
+  EXPECT_EQ(rig.Owned("write-5"), 0);
+  Run(300, {});
+  EXPECT_EQ(rig.Owned("write-5"), 8);
+}
+
+TEST_F(StolenCores, KeepShardsAwayWhileTheProbesShowThemAndCostOnlyOneNodeInEight) {
+  StartClients();
+  Run(400, {"write-5", "write-6"}, true);
+  EXPECT_EQ(cuts(), 1);
+  EXPECT_EQ(rig.Owned("write-5") * rig.Owned("write-6"), 0);
+}
+
+TEST_F(StolenCores, MoveNothingInShortSpellsOrIfThePeersHaveNoRoom) {
+  StartClients();
+  for (int spell = 0; spell < 5; ++spell) {
+    Run(10, {"write-5"});
+    Run(30, {});
+  }
+  busy_percent = 85;
+  Run(60, {"write-5"});
+  EXPECT_EQ(rig.proposals(), settled);
+}
+
+TEST_F(Examination, OwnersThatWorkHasStoppedAreNotRelievedUnlessTheyStallIdle) {
+  StartClients();
+  for (const char* name : {"write-1", "write-2"})
+    VitalsOf(name) = {.stalls = {2'000'000}, .stall_wait_us = 0, .loop_busy_percent = 95};
+  SlowLinkOf("write-1", 500ms);
+  rig.world.RunFor(20s);
+  EXPECT_EQ(cuts(), 0);
+  VitalsOf("write-3") = {.loop_delay_us = 200'000, .stall_wait_us = 400'000};
+  rig.world.RunFor(5s);
+  EXPECT_EQ(rig.Owned("write-3"), 0);
+}
+
 TEST_F(Examination, AnHeirThatRunsLateIsNotRelievedByThisLeaderOrTheNext) {
   StartClients();
   rig.Kill("write-1");

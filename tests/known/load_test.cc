@@ -1,11 +1,10 @@
-// What heavy load gets refused, and what it costs sound nodes. test_surge.py runs these.
+// What heavy load gets refused. test_surge.py runs these.
 
 #include <list>
 
 #include "known/promised.h"
 #include "whole/harness/open_load.h"
 #include "whole/harness/script.h"
-#include "whole/harness/under_load.h"
 
 namespace tercet::whole::load_test {
 namespace {
@@ -39,14 +38,6 @@ TEST_F(KnownLoad, ASurgeSendsNothingButWrites) {
   Overload();
   const OpenLoad::Tally tally = TallyOf(loads.front(), 15s);
   Promised(tally.refused > 0 || tally.longest < 5s, "writes wait for over 5 s, and none is refused");
-}
-
-TEST_F(NearTheLimit, ThreeOwnersAndABackupDieAtOnce) {
-  SetRate(200);
-  world.RunFor(30s);
-  for (const char* name : {"write-1", "write-4", "write-7", "backup-1"}) cluster.host(name).Kill();
-  world.RunFor(45s);
-  Promised(cuts() == 0, "a sound node has lost duties");
 }
 
 }  // namespace

@@ -4,7 +4,7 @@ import time
 
 from known.lab import Lab, within
 from known.marks import known, promised
-from known.test_simulated import simulate, simulate_with_control
+from known.test_simulated import simulate_with_control
 from known.wire import MIB
 
 
@@ -40,8 +40,3 @@ def test_debt_stays_within_its_limit_when_a_write_node_dies(tmp_path):
 @known("OV1", seconds=4, strict=True)
 def test_a_surge_of_nothing_but_writes_is_refused_in_time():
     simulate_with_control("ASurgeSendsNothingButWrites")
-
-
-@known("JU1", seconds=20, strict=True)
-def test_an_overload_that_stops_loops_costs_no_sound_node_its_duties():
-    simulate("ThreeOwnersAndABackupDieAtOnce")

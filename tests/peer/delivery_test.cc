@@ -216,6 +216,14 @@ TEST_P(Delivery, AnIdleLinkClosesWithoutSuspicion) {
   EXPECT_EQ(Ask(b_, a_.id), "hello");
 }
 
+TEST_P(Delivery, AmongManyPeersALinkThatServedForOneQuestionClosesSoon) {
+  for (int i = 0; i < 40; ++i) ASSERT_EQ(Ask(a_, Start("other-" + std::to_string(i)).id), "hello");
+  for (int i = 0; i < 2; ++i) ASSERT_EQ(Ask(a_, b_.id), "hello");
+  world_.RunFor(10s);
+  EXPECT_EQ(world_.counter("peer.link_opened") - world_.counter("peer.link_closed"), 2);
+  EXPECT_EQ(world_.counter("peer.suspected"), 0);
+}
+
 TEST_P(Delivery, ACallbackMayDestroyThePeers) {
   auto client = std::make_unique<Peers>(*a_.runtime, Peers::Options{{NodeIdOf("admin")}, "secret"});
   int answers = 0;

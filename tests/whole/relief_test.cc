@@ -74,6 +74,14 @@ TEST_F(NearTheLimit, NoHeirIsRelievedAfterAKill) {
   EXPECT_EQ(cuts(), 0);
 }
 
+TEST_F(NearTheLimit, NoNodeIsRelievedWhenThreeOwnersAndABackupDieAtOnce) {
+  SetRate(200);
+  world.RunFor(30s);
+  for (const char* name : {"write-1", "write-4", "write-7", "backup-1"}) cluster.host(name).Kill();
+  world.RunFor(45s);
+  EXPECT_EQ(cuts(), 0);
+}
+
 TEST_F(NearTheLimit, NoNodeIsRelievedInASurge) {
   for (const int64_t rate : {200, 300, 400, 600}) {
     SetRate(rate);

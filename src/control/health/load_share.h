@@ -38,7 +38,7 @@ class LoadShare {
     if (kept.steps_down == 0) return;
     level_ = kFull - std::min<size_t>(kept.steps_down, kFull);
     failed_at_level_ = kept.failed_at_level;
-    patience_ = std::clamp<Duration>(1s * kept.patience_seconds, pace_.patience, kLongestPatience);
+    patience_ = std::clamp<Duration>(1s * kept.patience_seconds, pace_.patience, kLongestBench);
     climbed_ = kept.climbed;
     changed_at_ = now;
   }
@@ -57,6 +57,21 @@ class LoadShare {
     changed_at_ = now;
   }
 
+  // The node fails at any share, so it waits before the first step, and for minutes.
+  void Bench(Instant now) {
+    Hold(now);
+    if (level_ == 0) return;
+    patience_ = benched(now) ? std::min(4 * patience_, kLongestBench) : kFirstBench;
+    failed_at_level_ = 1;
+    level_ = 0;
+    climbed_ = false;
+    changed_at_ = now;
+  }
+  // Whether it is on the bench, or has lately left it.
+  bool benched(Instant now) const {
+    return failed_at_level_ == 1 && patience_ >= kFirstBench && (!full() || now - changed_at_ < kLongestBench);
+  }
+
   // The node is not known to be well.
   void Hold(Instant now) { unwell_at_ = now; }
 
@@ -73,6 +88,8 @@ class LoadShare {
   static constexpr std::array kShares = {0.0, 0.125, 0.25, 0.5, 1.0};
   static constexpr size_t kFull = kShares.size() - 1;
   static constexpr Duration kLongestPatience = 10min;
+  static constexpr Duration kFirstBench = 4min;
+  static constexpr Duration kLongestBench = 1h;
 
   Pace pace_;
   Duration patience_;

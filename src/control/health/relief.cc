@@ -22,8 +22,6 @@ constexpr int kTurnsPerProbe = 2;
 constexpr int kDelaysPerWait = 4;
 // No probe of a link shows more.
 constexpr Duration kLongestProbe = kReportInterval;
-// The balancer evens out anything above this.
-constexpr double kFairLoad = 1.1;
 // A CPU quota stops a busy process for under 100 ms at a time.
 constexpr Duration kMostIdleOfLoad = 150ms;
 // Half the work would not bring a loop that is this late under kLeastHarm.

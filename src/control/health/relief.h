@@ -23,6 +23,8 @@
 
 namespace tercet::control {
 
+// The balancer evens out anything above this.
+inline constexpr double kFairLoad = 1.1;
 // Loops that are so busy have no room for another's share.
 inline constexpr double kBusyLoop = 0.7;
 

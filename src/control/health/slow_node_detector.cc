@@ -35,6 +35,8 @@ constexpr Duration kWorkingIn = 30s;
 constexpr size_t kOwnersForEachSwamped = 4;
 // Figures swing, and a stalling node serves in bursts, so a spell of slowness, harm or traffic outlasts such a gap.
 constexpr Duration kSpellGap = 1500ms;
+// A name lasts twice as long each time that it comes back within this time, and at most this long.
+constexpr Duration kLongestName = 30s;
 // Nodes measure and report at different moments, so one is always the first to tell of a spell that they all have.
 constexpr Duration kStandsOutFor = 2 * kReportInterval + 200ms;
 constexpr Duration kProbesLag = 4 * kReportInterval;
@@ -306,7 +308,7 @@ void SlowNodeDetector::Survey(const std::vector<Patient>& patients, Duration ela
   std::vector<const Patient*> working;
   bool room = false;
   bool copying = false;
-  norm.nodes = norm.sound = norm.trailing = 0;
+  norm.nodes = norm.relieved = norm.sound = norm.trailing = 0;
   for (const Patient& patient : patients) {
     const Node* node = patient.node;
     const Chart* chart = patient.chart;
@@ -314,6 +316,7 @@ void SlowNodeDetector::Survey(const std::vector<Patient>& patients, Duration ela
     copying = copying || node->copied_bytes.rate() > 0;
     if (chart->diagnosis.disabled() || node->record.draining) continue;
     ++norm.nodes;
+    if (!chart->duties.full()) ++norm.relieved;
     if (chart->diagnosis.health_fault == HealthFault::kTrailingLog && !chart->duties.full()) ++norm.trailing;
     if (chart->duties.share() < 0.5) continue;
     working.push_back(&patient);
@@ -448,7 +451,7 @@ ReliefFacts SlowNodeDetector::FactsOf(const Patient& patient, const Norm& norm, 
   const auto ratio = [](double own, double usual, double trifle) { return (own + trifle) / (usual + trifle); };
   facts.load = std::max({1.0, ratio(BytesOf(node), norm.bytes, kTriflingBytes),
                          ratio(node.client_bytes.rate(), norm.client_bytes, kTriflingBytes)});
-  if (facts.slowness.cause == HealthFault::kSlowCpu)
+  if (!facts.slowness || facts.slowness.cause == HealthFault::kSlowCpu)
     facts.load = std::max(facts.load, ratio(RequestsOf(node), norm.requests, kTriflingRequests));
   // The shards that a relieved node gets back are its test, and no excuse.
   const bool relapse = chart.relieved && now - chart.duties.changed_at() < 2 * kWorkingIn;
@@ -462,6 +465,42 @@ ReliefFacts SlowNodeDetector::FactsOf(const Patient& patient, const Norm& norm, 
       now - chart.duties.changed_at() >= kDutyPace.step)
     facts.restraint = Restraint::kNone;
   return facts;
+}
+
+bool SlowNodeDetector::IsTooWeak(const Patient& patient, const Norm& norm, const ReliefFacts& facts, Duration elapsed) {
+  const Instant now = runtime_.Now();
+  Chart& chart = *patient.chart;
+  if (patient.node->info().role != Role::kWrite || norm.nodes < 2 || overload_) return false;
+  if (WeakMachine::Lags(patient.delays, norm.delays)) chart.lagging_until = now + kDutyPace.step;
+  if (patient.wait == Duration() || chart.duties.share() == 0) return false;
+  const bool excused =
+      facts.load > kFairLoad || (now < chart.gaining_until && !facts.relieved && !chart.duties.benched(now));
+  const bool drags = !excused && WeakMachine::Drags(patient.delays, norm.delays, patient.wait, norm.wait);
+  chart.weakness.Note(drags, elapsed);
+  const bool allowed = facts.restraint == Restraint::kNone ||
+                       (facts.restraint == Restraint::kQuiet && (facts.relieved || chart.duties.benched(now)));
+  return drags && chart.weakness.proven() && allowed && facts.spared &&
+         WeakMachine::CanBeSpared(norm.nodes - 1, norm.relieved - std::min<size_t>(norm.relieved, facts.relieved),
+                                  norm.busy);
+}
+
+// Other nodes go around one that is named, so the name of a noisy machine must not come and go with each reading.
+void SlowNodeDetector::Name(Chart& chart, const Slowness& slowness) {
+  const Instant now = runtime_.Now();
+  if (!chart.slow_since) {
+    const bool again = chart.name_lasts > Duration() && now - chart.named_until < kLongestName;
+    chart.name_lasts = again ? std::min(2 * chart.name_lasts, kLongestName) : kSpellGap;
+    chart.slow_since = chart.usual_at;
+  }
+  chart.named_until = now + chart.name_lasts;
+  chart.probation_until = now;
+  if (slowness.cause == HealthFault::kSlowCpu) chart.late_loop_until = chart.named_until;
+  if (slowness.cause == HealthFault::kSlowLink && now < chart.late_loop_until &&
+      chart.diagnosis.health_fault == HealthFault::kSlowCpu) {
+    chart.diagnosis.recovering = false;
+  } else {
+    Blame(chart.diagnosis, slowness.cause, Describe(slowness));
+  }
 }
 
 // Its logs are one failure away from a stop, and its votes cost nothing to move. Those of a write node go with its
@@ -495,11 +534,17 @@ void SlowNodeDetector::RationDuties(const Patient& patient, Norm& norm, const st
   // So has one whose late loop passed for a crash. It harms nobody now, but would as soon as it got a shard back.
   const bool would_harm = node.info().role == Role::kWrite && chart.shards == 0 && cause == HealthFault::kSlowCpu &&
                           diagnosis.relief == Relief::kNoHarm && Harms(facts.slowness.delay, facts.usual_wait);
+  const bool weak = IsTooWeak(patient, norm, facts, elapsed);
   if ((bad_return || would_harm) && facts.spared) {
     chart.duties.Cut(now, true);
-  } else if (diagnosis.relief >= Relief::kHalf) {
+  } else if (weak || diagnosis.relief >= Relief::kHalf) {
     const bool halved = !chart.duties.full() && chart.slow_since && *chart.slow_since <= chart.duties.changed_at();
-    chart.duties.Cut(now, diagnosis.relief == Relief::kAll || halved);
+    if (weak || chart.duties.benched(now)) {
+      chart.duties.Bench(now);
+      chart.weakness.NoteRelief();
+    } else {
+      chart.duties.Cut(now, diagnosis.relief == Relief::kAll || halved);
+    }
     if (chart.duties.share() < share) {
       runtime_.Count("control.relieved");
       if (trial_.restraint() == Restraint::kNone)
@@ -507,16 +552,20 @@ void SlowNodeDetector::RationDuties(const Patient& patient, Norm& norm, const st
     }
   }
   if (chart.duties.share() < share) chart.relieved = true;
-  if (facts.slowness && chart.duties.share() == 0) diagnosis.relief = Relief::kAll;
+  if (share == 1 && !chart.duties.full()) ++norm.relieved;
+  if (weak) {
+    Blame(diagnosis, HealthFault::kSlowCpu,
+          fmt::format("its loop and its link have long been late, by {} against {} for its peers",
+                      FormatDuration(WeakMachine::LagOf(patient.delays)),
+                      FormatDuration(WeakMachine::LagOf(norm.delays))));
+  }
+  if ((facts.slowness || chart.duties.benched(now)) && chart.duties.share() == 0) diagnosis.relief = Relief::kAll;
   const bool trails = TakeVotesOfTrailer(patient, norm, facts.spared);
 
   // A loop that is late with work is no health fault.
   if (facts.slowness && ((cause != HealthFault::kSlowCpu && !overload_) || diagnosis.relief != Relief::kBusy)) {
     if (!chart.slow_since && norm.sound > 0) --norm.sound;
-    chart.slow_since = chart.slow_since.value_or(chart.usual_at);
-    chart.named_until = now + kSpellGap;
-    chart.probation_until = now;
-    Blame(diagnosis, cause, Describe(facts.slowness));
+    Name(chart, facts.slowness);
   } else if (trails) {
     chart.probation_until = now + kTrailingProbation;
     Blame(diagnosis, HealthFault::kTrailingLog);
@@ -525,7 +574,11 @@ void SlowNodeDetector::RationDuties(const Patient& patient, Norm& norm, const st
   }
   if (now >= chart.named_until) chart.slow_since.reset();
   // Nothing else holds a share back, so it returns under any load.
-  chart.usual_at < now || trails || now < chart.probation_until ? chart.duties.Hold(now) : chart.duties.Climb(now);
+  if (chart.usual_at < now || trails || now < chart.probation_until) {
+    chart.duties.Hold(now);
+  } else if (now >= chart.lagging_until) {
+    chart.duties.Climb(now);
+  }
 }
 
 // Files that a merge node lacks may be lost.

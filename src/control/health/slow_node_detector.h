@@ -11,6 +11,7 @@
 #include "control/health/relief.h"
 #include "control/health/relief_trial.h"
 #include "control/health/symptoms.h"
+#include "control/health/weak_machine.h"
 #include "control/nodes/roster.h"
 #include "control/placement/cluster_model.h"
 
@@ -69,10 +70,14 @@ class SlowNodeDetector {
     LoadShare duties;
     LoadShare files;
     Backlog backlog;
+    WeakMachine weakness;
+    Instant lagging_until;  // See WeakMachine::Lags.
     Instant examined_at;
     Instant usual_at;  // When it last did not stand out.
     Instant named_until;
-    Instant fed_at;  // When it last got a file, had most of them, or had an excuse.
+    Duration name_lasts{};    // It grows for a node that is named again and again.
+    Instant late_loop_until;  // Its loop explains its link's delay.
+    Instant fed_at;           // When it last got a file, had most of them, or had an excuse.
     uint64_t deep_bytes = 0;
     std::optional<Instant> slow_since;  // While it is named.
     bool relieved = false;              // Its last cut was for slowness.
@@ -107,6 +112,7 @@ class SlowNodeDetector {
     double client_bytes = 0;
     size_t nodes = 0;
     size_t sound = 0;        // Those that show nothing, and have half a share or more.
+    size_t relieved = 0;     // Those that lack a part of their share.
     size_t trailing = 0;     // Those that have lost their votes for it.
     Instant files_tight_at;  // When files last moved, or no node had room for more.
   };
@@ -129,6 +135,8 @@ class SlowNodeDetector {
   // Empty until it has lasted.
   Slowness SlownessOf(const Patient& patient, const Norm& norm);
   ReliefFacts FactsOf(const Patient& patient, const Norm& norm, Duration elapsed);
+  bool IsTooWeak(const Patient& patient, const Norm& norm, const ReliefFacts& facts, Duration elapsed);
+  void Name(Chart& chart, const Slowness& slowness);
   void RationDuties(const Patient& patient, Norm& norm, const std::vector<Patient>& owners, Duration elapsed);
   bool TakeVotesOfTrailer(const Patient& patient, Norm& norm, bool spared);
   // Whether the holder may be why another gets no files.
