@@ -471,7 +471,8 @@ bool SlowNodeDetector::IsTooWeak(const Patient& patient, const Norm& norm, const
   const Instant now = runtime_.Now();
   Chart& chart = *patient.chart;
   if (patient.node->info().role != Role::kWrite || norm.nodes < 2 || overload_) return false;
-  if (WeakMachine::Lags(patient.delays, norm.delays)) chart.lagging_until = now + kDutyPace.step;
+  if (WeakMachine::Lags(patient.delays, norm.delays))
+    chart.lagging_until = now + (chart.duties.benched(now) ? kWorkingIn : kDutyPace.step);
   if (patient.wait == Duration() || chart.duties.share() == 0) return false;
   const bool excused =
       facts.load > kFairLoad || (now < chart.gaining_until && !facts.relieved && !chart.duties.benched(now));

@@ -23,10 +23,10 @@ class WeakMachine {
   static bool Lags(const Delays& own, const Delays& usual) {
     return LagOf(own) > std::max<Duration>(kLeastLag, kLagFactor * LagOf(usual));
   }
-  // Whether clients wait longer for it than for its peers, and its lag accounts for that.
+  // Whether clients wait longer for it than for its peers, and its lag accounts for that. Where all lag, work is why.
   static bool Drags(const Delays& own, const Delays& usual, Duration wait, Duration usual_wait) {
-    return Lags(own, usual) && wait > std::max<Duration>(kLeastWait, usual_wait * 3 / 2) &&
-           kLagsPerWait * LagOf(own) >= wait - usual_wait;
+    return Lags(own, usual) && LagOf(usual) < 2 * kLeastLag &&
+           wait > std::max<Duration>(kLeastWait, usual_wait * 3 / 2) && kLagsPerWait * LagOf(own) >= wait - usual_wait;
   }
   // Whether its `peers`, whose loops work for this share of the time, can take all its shards, though `relieved` of
   // them lack a share already.
