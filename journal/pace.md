@@ -2,6 +2,8 @@
 
 Area: control. Kind: decision. State: current.
 
+The turns are now a part of [one budget](one-plan.md) for all changes.
+
 ## The problem
 
 Two measurements, at 240,000 to 375,000 writes/s on three write nodes, showed the controller hurting shards that no fault had

@@ -24,6 +24,8 @@ We had assumed that half the load halves the harm. But a pipeline spans all owne
 The wait is 4 minutes, then 16, then an hour, and it outlasts a change of leader. A restart of the node ends it. A relapse is proven in about 5 s.
 The rule takes one owner in eight, and none if the others' loops would then be over 90% busy. Two other write nodes of that run had spells of a minute that would have passed it, and relieving them too would have overloaded the rest.
 
+Two first versions failed tests. One blamed a loop that was late with work among peers that lagged by 100 ms, so the peers must now lag by under 50. The other gave shards back in a calm spell of 6 s, so the probes must be calm for 30.
+
 The floors were read off that run's status records. The tests replay figures of that size on stand-in nodes. **It has not run on real machines.** A weak merge node or backup is still only named.
 
 The same run logged "is unwell" 113 times for three nodes, as a name lasted 1.5 s and flipped between CPU and link. A name now lasts twice as long each time that it comes back, up to 30 s, and a late loop explains a late link for that time.
