@@ -16,7 +16,6 @@ constexpr Duration kTick = 50ms;
 constexpr Duration kQueueTick = 2ms;
 constexpr Duration kPeriod = 1s;
 constexpr uint64_t kMostLogBacklogBytes = 32 * kMiB;
-constexpr uint64_t kLeastDebtToHurry = 256 * kKiB;
 // Each costs a hand-off, and thousands at once would hold up those that writers wait for.
 constexpr size_t kMostPurgeCuts = 32;
 
@@ -108,7 +107,7 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
   Backend* backend() override { return this; }
   Tops* tops() override { return &tops_; }
   Top* FindTop(ShardId shard) override { return shards_.Find(shard) != nullptr ? Of(shard).top() : nullptr; }
-  void HurryTop(ShardId shard) override { Of(shard).HandOverSoon(); }
+  void HurryTop(ShardId shard) override { Of(shard).HandOverEarly(HandOffReason::kPurge); }
 
   std::vector<PurgeGoal> PurgeOwnedShards(uint64_t purge) override {
     stage_.Drain();
@@ -382,18 +381,13 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
       if (shard.batches().in_doubt() && !Contains(in_doubt_, &shard)) in_doubt_.push_back(&shard);
     });
     MeasureDebt();
-    const uint64_t debt = budget_.debt_bytes();
-    if (budget_.members_lack_room()) {
-      shards_.ForEach([](ShardId, OwnedShard& shard) {
-        if (shard.queue().members_spent()) shard.HandOverSoon();
-      });
-    }
-    // Only a hand-off frees a disk of tops and log, whose sizes the settings may allow and the disk not.
-    if (debt > kLeastDebtToHurry && (node_.no_shard_has_room() || debt > node_.disk.free_bytes / 4)) {
-      shards_.ForEach([mean = debt / shards_.ids().size()](ShardId, OwnedShard& shard) {
-        if (shard.debt_bytes() >= mean) shard.HandOverSoon();
-      });
-    }
+    const DiskPressure disks{budget_.debt_bytes(), shards_.ids().size(), node_.disk.free_bytes,
+                             node_.no_shard_has_room(), budget_.members_lack_room()};
+    if (!disks.any()) return;
+    shards_.ForEach([&disks](ShardId, OwnedShard& shard) {
+      if (const auto reason = ReasonToHandOver(disks, shard.debt_bytes(), shard.queue().members_spent()))
+        shard.HandOverEarly(*reason);
+    });
   }
 
   NodeContext& node_;

@@ -240,12 +240,12 @@ void OwnedShard::Tick() {
   Leader* leader = log_.serving();
   if (leader == nullptr || replaying()) return;
   loan_.reset();
-  if (debt_bytes() > leader->TakeMostDebt() || context_.budget.room().Hurries(debt_bytes())) HandOverSoon();
-  HandOverForExpiry();
-  // The next owner may find the setting lowered again, and learns of this value only from a manifest.
   const bool life_raised = features::kWallTime.In(context_.node.control.version()) &&
                            std::chrono::milliseconds(keeps_ms_ + 1) <= VersionLife(context_.node.settings);
-  if (life_raised) HandOverSoon();
+  const uint64_t debt = debt_bytes();
+  const ShardPressure pressure{debt, leader->TakeMostDebt(), context_.budget.room().Hurries(debt), life_raised};
+  if (const auto reason = ReasonToHandOver(pressure)) HandOverEarly(*reason);
+  HandOverForExpiry();
   if (manifest_owner_->offer_lacks_room()) ShrinkOffer();
   if (!top_->top().empty()) return top_->top().SetLogBytes(log_bytes());
   // The archive keeps the log of all shards from the oldest base's last record on. An idle log has a record each
@@ -381,11 +381,11 @@ uint64_t OwnedShard::TakeInheritedBytes() {
   return gained;
 }
 
-void OwnedShard::HandOverSoon() {
-  if (top_ && !top_->top().empty() && !top_->top().offer()) top_->top().HandOverSoon();
+void OwnedShard::HandOverEarly(HandOffReason reason) {
+  if (top_) tercet::HandOverEarly(context_.node.runtime, top_->top(), reason);
 }
 
-// Only a hand-off takes the time of day past the top's writes, and among many shards its turn may be minutes away.
+// Among many shards, a top's turn may be minutes away.
 void OwnedShard::HandOverForExpiry() {
   const Instant now = context_.node.runtime.Now();
   if (now < expiry_weighed_until_ || !HasPassed(merge_deadlines_.wall, top_->top().time().wall)) return;
@@ -393,7 +393,7 @@ void OwnedShard::HandOverForExpiry() {
   if (top_->top().empty() || !MuchHasExpired(manifest_owner_->latest(), clock_.Wall())) return;
   LogTime({.wall = clock_.Wall()}, life_.Bind([this](const Result<bool>&) {
     // The top has the stamp by then.
-    context_.node.runtime.Post(life_.Bind([this] { HandOverSoon(); }));
+    context_.node.runtime.Post(life_.Bind([this] { HandOverEarly(HandOffReason::kExpiry); }));
   }));
 }
 
@@ -426,8 +426,7 @@ void OwnedShard::HandOverForMove(Callback<Result<>> done) {
   // A node that is stopping has only so long to be rid of its shards.
   if (context_.node.leaving || !readable() || batches_.stalled() || top_->top().empty()) return done({});
   if (log_bytes() < context_.node.settings.top_bytes / kSoonReplayedShare) return done({});
-  runtime.Count("write.handed_over_for_move");
-  top_->top().HandOverSoon();
+  HandOverEarly(HandOffReason::kMove);
   moves_.Add(top_->top().last_write(), runtime.Now() + ShortenLog::kLongest, std::move(done));
   moves_.Release(log_.serving()->covered());
 }
@@ -446,7 +445,7 @@ bool OwnedShard::CutForPurge(uint64_t purge) {
     batches_.Flush();
     purge_cut_.emplace(purge, leader.last());
   }
-  purge_cut_->Advance({leader, top_->top(), receipts_, *manifest_owner_});
+  purge_cut_->Advance({context_.node.runtime, leader, top_->top(), receipts_, *manifest_owner_});
   return true;
 }
 

@@ -5,6 +5,7 @@
 #include "shard/common/applier.h"
 #include "shard/read/get_stage.h"
 #include "shard/write/ceiling_loan.h"
+#include "shard/write/early_hand_offs.h"
 #include "shard/write/purge_cut.h"
 #include "shard/write/restore_desk.h"
 #include "shard/write/shard_receipts.h"
@@ -60,8 +61,7 @@ class OwnedShard final : GetStage::Shard, ReadQueue::Host, WriteQueue::Source {
   uint64_t log_bytes() const { return top_ ? context_.logs.store().bytes(shard_) : 0; }
   // What the debt has gained since the last call from the log of earlier owners.
   uint64_t TakeInheritedBytes();
-  // Hands the top over early, unless a hand-off is under way.
-  void HandOverSoon();
+  void HandOverEarly(HandOffReason reason);
   // `done` runs once the writes so far have left the log, or at once if they are few.
   void HandOverForMove(Callback<Result<>> done);
   void Describe(ShardReport& report);

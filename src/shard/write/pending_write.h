@@ -58,6 +58,7 @@ struct PendingWrite : StagedWrite {
     if (change) return change->deadlines;
     return expires_at == 0 || from_now ? NamedDeadlines() : NamedDeadlines{expires_at, expires_at};
   }
+  bool overdue(Runtime& runtime) const { return deadline && *deadline < runtime.Now(); }
   bool reads_range() const { return change && change->reads.range; }
   bool blind() const { return change ? change->blind : !if_newer; }
   bool only_deletes() const { return change && change->only_deletes; }

@@ -1,5 +1,7 @@
 #include "shard/write/purge_cut.h"
 
+#include "shard/write/early_hand_offs.h"
+
 namespace tercet {
 
 void PurgeCut::Advance(const Shard& shard) {
@@ -15,7 +17,7 @@ void PurgeCut::Advance(const Shard& shard) {
     BeginErasure(next, purge_, shard.leader.epoch(), *cut_);
     shard.manifests.Restate(std::move(next));
   } else if (!top.empty()) {
-    if (!top.offer()) top.HandOverSoon();
+    HandOverEarly(shard.runtime, top, HandOffReason::kPurge);
   } else if (shard.manifests.latest().covered < *cut_ && shard.receipts.MayCover(top.applied())) {
     shard.manifests.SkipTo(top.applied(), top.time());
   }

@@ -13,6 +13,7 @@ class PurgeCut {
  public:
   // Of a shard that serves.
   struct Shard {
+    Runtime& runtime;
     Leader& leader;
     Top& top;
     ShardReceipts& receipts;

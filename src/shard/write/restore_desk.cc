@@ -5,6 +5,7 @@
 #include "cluster/features.h"
 #include "deep/common/install_check.h"
 #include "shard/common/recall.h"
+#include "shard/write/early_hand_offs.h"
 #include "top/recent_versions.h"
 
 namespace tercet {
@@ -275,7 +276,7 @@ Result<> RestoreDesk::Take(NodeId /*from*/, const restore::Begin& begin) {
   if (leader().last() != leader().commit()) return Busy();
   const bool follows = committed_.stage == Stage::kFollowing;
   if (follows && !top.empty()) {
-    top.HandOverSoon();
+    HandOverEarly(context_.node.runtime, top, HandOffReason::kRestore);
     return owner_->offer_lacks_room() ? Fail(NoRoom()) : Busy();
   }
   Manifest next = Retaining([&](const RunInfo& run) { return follows || committed_.IsOld(run); });

@@ -52,7 +52,8 @@ WriteQueue::WriteQueue(WriteContext& context, ShardId shard, Batches& batches, S
       log_(context.logs.Of(shard)),
       batches_(batches),
       clock_(clock),
-      source_(source) {}
+      source_(source),
+      deadlines_(context, shard, batches, clock) {}
 
 void WriteQueue::Add(StagedWrite staged, std::string_view entries) {
   const bool first = arrivals_.empty();
@@ -149,7 +150,7 @@ void WriteQueue::AdvanceLane(LaneId id) {
   if (lane == lanes_.end()) return;
   while (!lane->second.empty()) {
     const Step step = TryFirst(lane->second);
-    if (step == Step::kWaitsForBudget || step == Step::kWaitsInLane) due_.push_back(id);
+    if (step == Step::kWaitsInLine || step == Step::kWaitsInLane) due_.push_back(id);
     if (step == Step::kWaitsForRows) LookAhead(lane->second);
     if (step != Step::kGone) return;
   }
@@ -163,7 +164,7 @@ void WriteQueue::AdvanceArrivals() {
     const LaneId id = LaneOf(write);
     if (!lanes_.contains(id)) {
       const Step step = TryFirst(arrivals_);
-      if (step == Step::kWaitsForBudget) break;
+      if (step == Step::kWaitsInLine) break;
       if (step == Step::kGone) continue;
       if (step == Step::kWaitsInLane) due_.push_back(id);
     } else if (!write.reads_range() && !FindRows(write)) {
@@ -179,121 +180,70 @@ void WriteQueue::AdvanceArrivals() {
 
 WriteQueue::Step WriteQueue::TryFirst(PendingWrites& writes) {
   PendingWrite& write = writes.front();
-  if (context_.outcomes.listener().Bars(write.slot, write.ticket)) {
-    RefuseFirst(writes, Barred());
-    return Step::kGone;
-  }
-  if (refusal_ || context_.fences.LeaseLapsed()) {
-    RefuseFirst(writes, refusal_.value_or(SourceLeaseRanOut()));
-    return Step::kGone;
-  }
-  if (!refused_lanes_.empty() && RefuseIfBehindRefusal(writes)) return Step::kGone;
-  if (write.lookup && !write.lookup->answered) return Step::kWaitsForRows;
-  if (write.lookup && write.lookup->error) {
-    RefuseFirst(writes, Error(*write.lookup->error));
-    return Step::kGone;
-  }
-  if (resting_slot_ == write.slot) {
-    if (context_.node.runtime.Now() < rests_until_) return Step::kWaitsInLane;
-    resting_slot_.reset();
-  }
-  if (const Leader* leader = log_.serving(); leader != nullptr && leader->members_cramped()) {
-    RefuseFirst(writes, LogIsCramped());
-    return Step::kGone;
-  }
   const bool spent = members_spent();
-  if (!context_.budget.Admits(write.only_deletes(), spent)) {
-    const auto refusal = context_.budget.Refusal(write.deadline, write.only_deletes(), spent);
-    if (!refusal) return Step::kWaitsForBudget;
+  WriteDeadlines::Start start;
+  WriteObstacle obstacle = Judge(write, spent, start);
+  if (!obstacle) {
+    if (Result<> entered = DecideAndAppend(write, start); !entered) obstacle = std::move(entered.error());
+  }
+  rows_.clear();
+  if (!obstacle) {
+    if (write.reads_range()) rows_.shrink_to_fit();
+    if (spent) context_.budget.TakeFromMembers(write.batch.size());
+    DropFirst(writes);
+    return Step::kGone;
+  }
+  if (const Error* refusal = std::get_if<Error>(&*obstacle)) {
     RefuseFirst(writes, *refusal);
     return Step::kGone;
   }
-  if (context_.budget.turn_is_long()) return Step::kWaitsForBudget;
-  if (write.clock_round != 0) {
-    using enum ClockCheck::Verdict;
-    const auto verdict = context_.clock_check.Of(write.clock_round);
-    if (verdict == kAwaited && !(write.deadline && *write.deadline < context_.node.runtime.Now()))
-      return Step::kWaitsForBudget;
-    if (verdict != kRight) {
-      RefuseFirst(writes, verdict == kAwaited ? Down() : TimeUnknown());
-      return Step::kGone;
-    }
-  }
-  if (const NamedDeadlines deadlines = write.deadlines(); deadlines.any()) {
-    const auto verdict = context_.step_back_check.Judge(deadlines, write.arrived_before);
-    if (verdict == StepBackCheck::Verdict::kAwaited) return AwaitTime(writes);
-    if (verdict == StepBackCheck::Verdict::kInDoubt) {
-      RefuseFirst(writes, TimeUnknown());
-      return Step::kGone;
-    }
-  }
-  if (!FindRows(write)) {
-    write.lookup.reset();
-    if (MayLookUp(write)) {
+  switch (std::get<WriteWait>(*obstacle)) {
+    case WriteWait::kBudget:
+    case WriteWait::kNextTurn:
+    case WriteWait::kClockCheck:
+      return Step::kWaitsInLine;
+    case WriteWait::kRest:
+    case WriteWait::kTime:
+    case WriteWait::kLookupTurn:
+      return Step::kWaitsInLane;
+    case WriteWait::kNewLookup:
       LookUp(write);
-      return Step::kWaitsForRows;
-    }
-    if (!lookup_failure_ || !write.deadline || *write.deadline > context_.node.runtime.Now()) return Step::kWaitsInLane;
-    RefuseFirst(writes, {Code::kOverloaded, *lookup_failure_});
-    return Step::kGone;
+      [[fallthrough]];
+    case WriteWait::kRows:
+      break;
   }
-  if (row_bytes_ > kMaxRequestBytes) {
-    rows_.clear();
-    RefuseFirst(writes, ReplyTooLarge());
-    return Step::kGone;
-  }
-  // A busy machine may stall at any moment, and knows the time again a round trip later.
-  const auto has_deadline = [](const Row& row) { return row.live && row.ages(); };
-  if ((write.counts_from_now() || std::ranges::any_of(rows_, has_deadline)) && context_.node.clock.awaits_witnesses()) {
-    rows_.clear();
-    return AwaitTime(writes);
-  }
-  const auto in_doubt = [&](const Row& row) {
-    return has_deadline(row) && row.expires_at <= context_.node.clock.UnsureUpTo();
-  };
-  // That doubt may last for hours, and what has expired by the earliest time lies outside it.
-  if (std::ranges::any_of(rows_, in_doubt) && context_.node.clock.MayHaveSlewed() > 0s) AgeRows();
-  const TimeOfDay now = write.counts_from_now() ? TimeOfDayAt(context_.node).value_or(TimeOfDay()) : TimeOfDay();
-  if ((write.counts_from_now() && !now.known()) || std::ranges::any_of(rows_, in_doubt)) {
-    rows_.clear();
-    RefuseFirst(writes, TimeUnknown());
-    return Step::kGone;
-  }
-  if (!write.reads_range() && !write.only_deletes() && FindsKeyThatTheArchiveLacks()) {
-    rows_.clear();
-    return AwaitTime(writes);
-  }
-  if (write.only_deletes()) {
-    if (const auto refusal = context_.budget.RefusalOfSize(KeyBytes(write), spent)) {
-      rows_.clear();
-      RefuseFirst(writes, *refusal);
-      return Step::kGone;
-    }
-  }
-  if (const Result<> entered = DecideAndAppend(write, now); !entered) {
-    rows_.clear();
-    RefuseFirst(writes, entered.error());
-    return Step::kGone;
-  }
-  if (write.reads_range()) rows_.shrink_to_fit();
-  if (spent) context_.budget.TakeFromMembers(write.batch.size());
-  DropFirst(writes);
-  return Step::kGone;
+  return Step::kWaitsForRows;
 }
 
-WriteQueue::Step WriteQueue::AwaitTime(PendingWrites& writes) {
-  const std::optional<Instant>& deadline = writes.front().deadline;
-  if (!deadline || *deadline >= context_.node.runtime.Now()) return Step::kWaitsInLane;
-  RefuseFirst(writes, TimeUnknown());
-  return Step::kGone;
-}
+// Refusals come first, so that no write waits only to be refused. Rows come last, since they hold only for this moment.
+WriteObstacle WriteQueue::Judge(PendingWrite& write, bool spent, WriteDeadlines::Start& start) {
+  Runtime& runtime = context_.node.runtime;
+  Budget& budget = context_.budget;
+  if (context_.outcomes.listener().Bars(write.slot, write.ticket)) return Barred();
+  if (refusal_ || context_.fences.LeaseLapsed()) return refusal_.value_or(SourceLeaseRanOut());
+  if (const Error* earlier = RefusalAhead(write)) return *earlier;
+  if (write.lookup && !write.lookup->answered) return WriteWait::kRows;
+  if (write.lookup && write.lookup->error) return *write.lookup->error;
+  if (resting_slot_ == write.slot && runtime.Now() < rests_until_) return WriteWait::kRest;
+  if (const Leader* leader = log_.serving(); leader != nullptr && leader->members_cramped()) return LogIsCramped();
+  if (!budget.Admits(write.only_deletes(), spent)) {
+    const auto refusal = budget.Refusal(write.deadline, write.only_deletes(), spent);
+    return refusal ? WriteObstacle(*refusal) : WriteWait::kBudget;
+  }
+  if (budget.turn_is_long()) return WriteWait::kNextTurn;
+  if (WriteObstacle obstacle = deadlines_.JudgeClocks(write)) return obstacle;
 
-// The time has fallen back, or the last owner's was ahead. A renewal would now undo what that second shows.
-bool WriteQueue::FindsKeyThatTheArchiveLacks() const {
-  return context_.logs.seconds().on() && std::ranges::any_of(rows_, [this](const Row& row) {
-           return row.live && HasPassed(row.expires_at, context_.logs.SecondBegunIn(shard_)) &&
-                  !HasPassed(row.expires_at, clock_.Wall());
-         });
+  if (!FindRows(write)) {
+    write.lookup.reset();  // One of a range that fell short gives up its turn.
+    if (MayLookUp(write)) return WriteWait::kNewLookup;
+    if (lookup_failure_ && write.overdue(runtime)) return Error{Code::kOverloaded, *lookup_failure_};
+    return WriteWait::kLookupTurn;
+  }
+  if (row_bytes_ > kMaxRequestBytes) return ReplyTooLarge();
+  if (WriteObstacle obstacle = deadlines_.JudgeRows(write, rows_, start)) return obstacle;
+  if (const auto refusal = write.only_deletes() ? budget.RefusalOfSize(KeyBytes(write), spent) : std::nullopt)
+    return *refusal;
+  return std::nullopt;
 }
 
 bool WriteQueue::FindRows(PendingWrite& write) {
@@ -344,7 +294,7 @@ bool WriteQueue::FindRange(PendingWrite& write) {
   }
   rows_ = range.Take();
   context_.budget.Handle(rows_.size() * sizeof(Row));
-  AgeRows();
+  deadlines_.Age(rows_);
   std::erase_if(rows_, [](const Row& row) { return !row.live; });
   if (const size_t wanted = write.change->reads.limit; rows_.size() >= wanted) {
     rows_.resize(wanted);
@@ -363,44 +313,14 @@ uint64_t WriteQueue::KeyBytes(const PendingWrite& write) const {
   return bytes;
 }
 
-void WriteQueue::AgeRows() {
-  // The clock is read once, so that all of its rows are of one moment.
-  if (std::ranges::any_of(rows_, &Row::ages)) {
-    const ShardTime now = clock_.Read();
-    for (Row& row : rows_) {
-      const ShardTime used = row.expires_at != 0 ? ShardTime{0, now.wall, now.forgotten} : ShardTime{now.measured};
-      if (row.AgeTo(used)) batches_.Stamp(used);
-    }
-  }
-}
-
-// A deadline that has passed deletes its key. One that only a wrong time may have passed must not.
-std::optional<Error> WriteQueue::RefusalOfDeadline(UnixMs expires_at) const {
-  const ClusterClock& cluster = context_.node.clock;
-  if (expires_at == 0) return std::nullopt;
-  // Right clocks may have put the other time a little ahead.
-  const UnixMs time = cluster.Earliest();
-  const UnixMs other = std::max(cluster.SetBackFrom(), clock_.LoggedWall());
-  if (expires_at <= time || other <= time + ClusterClock::kError / 1ms) return std::nullopt;
-  if (expires_at <= cluster.SetBackFrom()) return TimeUnknown();
-  if (expires_at > clock_.LoggedWall()) return std::nullopt;
-  return cluster.Certain() != 0 ? DeadlineBehindLog() : TimeUnknown();
-}
-
 // A decision holds only at this place in the log, so it enters the log at once. One that changes nothing still joins
 // the batch, whose commit confirms what it read.
-Result<> WriteQueue::DecideAndAppend(PendingWrite& write, const TimeOfDay& now) {
-  const UnixMs start = now.StartIn(clock_.LoggedWall());
-  const auto refusal_of_span = [&](UnixMs deadline) -> std::optional<Error> {
-    if (!write.counts_from_now() || deadline <= start) return std::nullopt;
-    if (!now.Measures(deadline - start)) return TimeUnknown();
-    return deadline <= clock_.LoggedWall() ? std::optional(DeadlineBehindLog()) : std::nullopt;
-  };
-  if (!write.reads_range()) AgeRows();
+Result<> WriteQueue::DecideAndAppend(PendingWrite& write, const WriteDeadlines::Start& start) {
+  if (!write.reads_range()) deadlines_.Age(rows_);
   if (write.change) {
     const Instant began = context_.node.runtime.Now();
     std::vector<Mutation> mutations = write.change->decide(rows_);
-    // It has no earlier time to fall back on, if another stall has come since `now` was read.
+    // It has no earlier time to fall back on, if another stall has come since `start` was read.
     if (write.change->lacks_time && !TimeOfDayAt(context_.node).value_or(TimeOfDay()).known())
       return Fail(TimeUnknown());
     // Its bytes need not show its work. A nanosecond counts as one.
@@ -411,8 +331,7 @@ Result<> WriteQueue::DecideAndAppend(PendingWrite& write, const TimeOfDay& now) 
       rests_until_ = began + took + std::min(took, kLongestRest);
     }
     for (Mutation& mutation : mutations) {
-      if (const auto refusal = RefusalOfDeadline(mutation.expires_at)) return Fail(*refusal);
-      if (const auto refusal = refusal_of_span(mutation.expires_at)) return Fail(*refusal);
+      if (const auto refusal = deadlines_.RefusalOf(write, mutation.expires_at, start)) return Fail(*refusal);
       if (!mutation.value && mutation.version) {
         mutation.forget_at = clock_.NewDeadline();
         Stamp();
@@ -428,19 +347,10 @@ Result<> WriteQueue::DecideAndAppend(PendingWrite& write, const TimeOfDay& now) 
   } else if (write.if_newer && rows_.front().version >= write.if_newer) {
     write.batch.Clear();
     context_.outcomes.listener().OnTooOld(write.ticket);
-  } else if (write.from_now) {
-    if (const auto refusal = refusal_of_span(write.DeadlineFrom(start))) return Fail(*refusal);
-    Buffer dated;
-    AppendExpiring(dated, FirstEntry(write.batch.view()), write.DeadlineFrom(start));
-    write.batch = std::move(dated);
-  } else if (const auto refusal = RefusalOfDeadline(write.expires_at)) {
-    return Fail(*refusal);
+  } else if (Result<> dated = deadlines_.Date(write, start); !dated) {
+    return dated;
   }
-  if (SecondMarker& seconds = context_.logs.seconds(); seconds.on() && !write.batch.empty()) {
-    for (const Row& row : rows_) {
-      if (row.live && row.expires_at != 0) seconds.NoteLive(shard_, row.expires_at);
-    }
-  }
+  if (!write.batch.empty()) deadlines_.NoteRead(rows_);
   rows_.clear();
   context_.tops.versions().Note(write.batch.view());
   context_.open.line(shard_).dated |= write.counts_from_now() && !write.batch.empty();
@@ -581,11 +491,10 @@ void WriteQueue::RefuseAll(const Error& error) {
   refused_lanes_.clear();
 }
 
-bool WriteQueue::RefuseIfBehindRefusal(PendingWrites& writes) {
-  const auto refused = refused_lanes_.find(LaneOf(writes.front()));
-  if (refused == refused_lanes_.end()) return false;
-  RefuseFirst(writes, Error(refused->second));
-  return true;
+const Error* WriteQueue::RefusalAhead(const PendingWrite& write) const {
+  if (refused_lanes_.empty()) return nullptr;
+  const auto refused = refused_lanes_.find(LaneOf(write));
+  return refused != refused_lanes_.end() ? &refused->second : nullptr;
 }
 
 // Those that arrive from now on meet Outcomes::UnheardRefusal, or their connection's fence.
@@ -593,7 +502,8 @@ void WriteQueue::RefuseRestOfLanes() {
   PendingWrites rest;
   rest.splice(rest.end(), arrivals_);
   while (!rest.empty()) {
-    if (!RefuseIfBehindRefusal(rest)) arrivals_.splice(arrivals_.end(), rest, rest.begin());
+    const Error* earlier = RefusalAhead(rest.front());
+    earlier != nullptr ? RefuseFirst(rest, Error(*earlier)) : arrivals_.splice(arrivals_.end(), rest, rest.begin());
   }
   refused_lanes_.clear();
 }

@@ -7,6 +7,7 @@
 
 #include "shard/common/shard_clock.h"
 #include "shard/write/batches.h"
+#include "shard/write/write_deadlines.h"
 
 namespace tercet {
 
@@ -57,7 +58,7 @@ class WriteQueue {
 
  private:
   using LaneId = uint64_t;
-  enum class Step : uint8_t { kGone, kWaitsForBudget, kWaitsForRows, kWaitsInLane };
+  enum class Step : uint8_t { kGone, kWaitsInLine, kWaitsForRows, kWaitsInLane };
 
   static LaneId LaneOf(Slot slot, Ticket ticket) { return LaneId{ConnectionOf(ticket)} << 32 | slot; }
   static LaneId LaneOf(const PendingWrite& write) { return LaneOf(write.slot, write.ticket); }
@@ -69,19 +70,16 @@ class WriteQueue {
   void AdvanceLane(LaneId id);
   void AdvanceArrivals();
 
+  // Acts on what Judge says of the first write.
   Step TryFirst(PendingWrites& writes);
-  // The first write waits, and is refused once it has waited too long.
-  Step AwaitTime(PendingWrites& writes);
+  // If nothing is in its way, `rows_` and `start` are what to decide it by. `spent` is members_spent().
+  WriteObstacle Judge(PendingWrite& write, bool spent, WriteDeadlines::Start& start);
   bool FindRows(PendingWrite& write);
   std::optional<Row> Peek(std::string_view key, uint64_t hash, const Need& need);
   bool FindRange(PendingWrite& write);
-  // These three work on what FindRows found.
-  bool FindsKeyThatTheArchiveLacks() const;
-  void AgeRows();
+  // These two work on what FindRows found.
   uint64_t KeyBytes(const PendingWrite& write) const;
-  std::optional<Error> RefusalOfDeadline(UnixMs expires_at) const;
-  // `now` is the time that its deadline counts from, if it does.
-  Result<> DecideAndAppend(PendingWrite& write, const TimeOfDay& now);
+  Result<> DecideAndAppend(PendingWrite& write, const WriteDeadlines::Start& start);
   void Stamp();
 
   bool HasRoomForRange(int most_lookups) const;
@@ -95,7 +93,8 @@ class WriteQueue {
   void Keep(PendingWrite& write, size_t key, Row row);
 
   void RefuseFirst(PendingWrites& writes, const Error& error);
-  bool RefuseIfBehindRefusal(PendingWrites& writes);
+  // That of an earlier write of its lane, in this turn.
+  const Error* RefusalAhead(const PendingWrite& write) const;
   void RefuseRestOfLanes();
   void DropFirst(PendingWrites& writes);
 
@@ -105,6 +104,7 @@ class WriteQueue {
   Batches& batches_;
   ShardClock& clock_;
   Source& source_;
+  WriteDeadlines deadlines_;
 
   PendingWrites arrivals_;
   // Each is older than the arrivals, and either due or waiting for a lookup.
