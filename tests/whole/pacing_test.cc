@@ -1,5 +1,6 @@
 // When writes wait for company.
 
+#include "shard/write/beat_pacer.h"
 #include "shard/write/stream_gauge.h"
 #include "whole/harness/script.h"
 
@@ -145,6 +146,22 @@ TEST(StreamGauge, OneSlowSampleDoesNotMakeWaitingClientsPassForAStream) {
     }
     ASSERT_LT(held_back, 100) << slow;
   }
+}
+
+TEST(BeatPacer, RareStallsOfCommitsShortenTheBeat) {
+  const auto beat_with_stalls_of = [](Duration stall) {
+    BeatPacer pacer;
+    Duration wall{};
+    for (int flush = 0; flush < 3000; ++flush) {
+      const Duration beat = pacer.beat();
+      wall += beat;
+      pacer.OnFlush({Instant(wall), wall, static_cast<uint64_t>(beat / 10us), true, beat > kFlushBeat});
+      pacer.OnCommitted(flush % 30 == 0 ? stall : 2ms);
+    }
+    return pacer.beat();
+  };
+  EXPECT_EQ(beat_with_stalls_of(10ms), 12ms);
+  EXPECT_EQ(beat_with_stalls_of(20ms), 4ms);
 }
 
 class PacingOfManyShards : public Script {

@@ -6,8 +6,7 @@
 namespace tercet {
 namespace {
 
-// Holds the wait and twice the commit, since the way to the client has a link and queues much like a commit's.
-constexpr Duration kLatencyBudget = 24ms;
+constexpr Duration kLatencyBudget = 24ms;  // Just under the target for a write's p99.
 // Every beat divides a period. The first period of each round has the short one.
 constexpr Duration kPeriod = 96ms;
 constexpr int64_t kPeriodsInRound = 32;
@@ -15,6 +14,12 @@ static_assert(kPeriod % BeatPacer::kLongest == 0ms && kPeriod % (2 * kFlushBeat)
 constexpr uint64_t kLeastWritesInPeriod = 256;  // Fewer would not show a loss of a fifth.
 constexpr double kLeastShareKept = 0.93;        // Less what chance explains.
 constexpr int64_t kRoundsBetweenFailures = 4;
+
+// It settles where one in `one_in` takes longer.
+Duration NextEstimate(Duration estimate, Duration took, int one_in, Duration most) {
+  const Duration rise = estimate / 16;
+  return std::clamp<Duration>(estimate + (took > estimate ? rise : -rise / (one_in - 1)), 1ms, most);
+}
 
 }  // namespace
 
@@ -54,15 +59,17 @@ void BeatPacer::JudgeTrial() {
   if (trial_.time < 2 * kPeriod) next_trial_round_ = period_number_ / kPeriodsInRound + kRoundsBetweenFailures;
 }
 
-// It settles where one commit in ten is slower.
 void BeatPacer::OnCommitted(Duration took) {
-  const Duration step = slow_commit_ / 128;
-  slow_commit_ = std::clamp<Duration>(slow_commit_ + (took > slow_commit_ ? 9 * step : -step), 1ms, kLatencyBudget / 2);
+  commit_p90_ = NextEstimate(commit_p90_, took, 10, kLatencyBudget / 2);
+  commit_p99_ = NextEstimate(commit_p99_, took, 100, kLatencyBudget);
 }
 
+// The whole wait must fit beside twice a slow commit, since the way to the client has a link and queues much like a
+// commit's. And half of it, which is what the usual write waits, must fit beside a rare stall and a quick way.
 Duration BeatPacer::beat() const {
   if (least_rate_ == 0) return kFlushBeat;
-  return std::clamp((kLatencyBudget - 2 * slow_commit_) / kFlushBeat * kFlushBeat, kFlushBeat, kLongest);
+  const Duration room = std::min(kLatencyBudget - 2 * commit_p90_, 2 * (kLatencyBudget - kFlushBeat - commit_p99_));
+  return std::clamp(room / kFlushBeat * kFlushBeat, kFlushBeat, kLongest);
 }
 
 }  // namespace tercet

@@ -42,7 +42,8 @@ class BeatPacer {
   void EndPeriod(int64_t next);
   void JudgeTrial();
 
-  Duration slow_commit_ = kFlushBeat;  // About the 90th percentile.
+  Duration commit_p90_ = kFlushBeat;
+  Duration commit_p99_ = 2 * kFlushBeat;
   Instant flushed_at_;
   int64_t period_number_ = 0;
   Sample period_;
