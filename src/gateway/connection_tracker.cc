@@ -118,7 +118,7 @@ void ConnectionTracker::AgeKeys(Duration rest) {
   requests_.written().Age();
 }
 
-void ConnectionTracker::OnInput(uint64_t received, bool at_rest) {
+void ConnectionTracker::OnInput(uint64_t received, bool at_rest, Duration waited) {
   const uint64_t bytes = received - std::exchange(received_, received);
   const Instant now = context_.now;
   input_at_ = now;
@@ -139,7 +139,7 @@ void ConnectionTracker::OnInput(uint64_t received, bool at_rest) {
   piece_bytes_ = bytes;
   if (seam == Seam::kSameCall) return;
   call_began_at_ = now;
-  cancels_until_ = now < old_input_until_ ? Instant() : now + kCancelsWithin - context_.Lag(kLinkTick);
+  cancels_until_ = now < old_input_until_ ? Instant() : now + kCancelsWithin - waited - context_.Lag(kLinkTick);
   if (refusal_) Learn(std::exchange(refusal_, std::nullopt)->in_all);
   seam == Seam::kNewCall ? requests_.written().Forget() : AgeKeys(rest);
   many_users_ &= wrote();
@@ -351,6 +351,40 @@ void ConnectionTracker::Fence(bool writes, Instant origin) {
   if (!writes) remains.written.clear();
   if (std::exchange(stake_, Stake::kWrites) == Stake::kWrites) remains.unfinished = {};
   if (quarantine_.Raise(remains, context_.now, !hung_up(), origin)) context_.runtime.Count("gateway.sender_fenced");
+}
+
+ConnectionTracker::Trail ConnectionTracker::Leave() {
+  TERCET_CHECK(calm() && requests_.empty());
+  return {.watched = socket_inspector_.WatchInTransit(*stream_, client_.id),
+          .written = std::exchange(requests_.written(), {}),
+          .sender = sender_,
+          .received = received_,
+          .piece_bytes = piece_bytes_,
+          .call_began_at = call_began_at_,
+          .cancels_until = cancels_until_,
+          .moved_at = moved_at_,
+          .aged_at = aged_at_,
+          .input_at = input_at_,
+          .local = local_,
+          .read_all = read_all_,
+          .older_precede_pause = older_precede_pause_,
+          .many_users = many_users_};
+}
+
+void ConnectionTracker::Follow(Trail trail) {
+  requests_.written() = std::move(trail.written);
+  sender_ = trail.sender;
+  received_ = trail.received;
+  piece_bytes_ = trail.piece_bytes;
+  call_began_at_ = trail.call_began_at;
+  cancels_until_ = trail.cancels_until;
+  moved_at_ = trail.moved_at;
+  aged_at_ = trail.aged_at;
+  input_at_ = trail.input_at;
+  local_ = trail.local;
+  read_all_ = trail.read_all;
+  older_precede_pause_ = trail.older_precede_pause;
+  many_users_ = trail.many_users;
 }
 
 Remains ConnectionTracker::Export() {
