@@ -6,8 +6,7 @@ namespace tercet {
 namespace {
 
 constexpr size_t kFrameBytes = 1 * kMiB;
-// A smaller record is copied, which costs less than a piece of its own in the frame and in the system call.
-constexpr size_t kLeastSharedBytes = 16 * kKiB;
+constexpr size_t kLeastSharedBytes = 1 * kKiB;
 // What may wait leaves at the slow beat, or once there is this much. On a quiet link it does not wait at all.
 constexpr size_t kCompanyBytes = 256 * kKiB;
 
@@ -48,11 +47,8 @@ void Outbox::Send(Queue& queue, const Record& record, const Progress& progress, 
   }
   if (queue.record_bytes_ + bytes.size() > kFrameBytes) Flush(queue);
   if (bytes.size() < kLeastSharedBytes) {
-    if (queue.run_.use_count() > 1) queue.run_ = std::make_shared<Buffer>();
-    Buffer& run = *queue.run_;
-    if (!std::exchange(queue.in_run_, true)) run.Clear();
-    run.Append(bytes.view());
-    PrefetchAhead(run.data() + run.size(), bytes.size());
+    queue.run_.append(bytes.view());
+    PrefetchAhead(queue.run_.data() + queue.run_.size(), bytes.size());
   } else {
     EndRun(queue);
     queue.frame_.records.push_back(bytes);
@@ -124,8 +120,10 @@ void Outbox::FlushUpTo(Priority priority) {
   });
 }
 
+// The buffer stays, since it is likelier to be in the processor's cache than a new one.
 void Outbox::EndRun(Queue& queue) {
-  if (std::exchange(queue.in_run_, false)) queue.frame_.records.emplace_back(queue.run_, queue.run_->view());
+  if (!queue.run_.empty()) queue.frame_.records.push_back(Bytes::Copy(queue.run_));
+  queue.run_.clear();
 }
 
 void Outbox::Flush(Queue& queue) {

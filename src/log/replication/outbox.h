@@ -1,9 +1,7 @@
 #pragma once
 
 #include <map>
-#include <memory>
 
-#include "base/buffer.h"
 #include "log/protocol/messages.h"
 #include "log/replication/detours.h"
 #include "log/wal/beats.h"
@@ -30,10 +28,7 @@ class Outbox {
 
     NodeId to_{};
     LogFrame frame_;
-    // Records, back to back. The frame shares it, and it is used again once that has left: it is likelier to be in the
-    // processor's cache than a new one.
-    std::shared_ptr<Buffer> run_ = std::make_shared<Buffer>();
-    bool in_run_ = false;  // It has records that the frame lacks.
+    std::string run_;  // Small records, back to back.
     size_t record_bytes_ = 0;
     std::optional<Priority> priority_;  // Of its most urgent message.
     SyncPace pace_ = SyncPace::kLate;   // Of its most urgent record.
