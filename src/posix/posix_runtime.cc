@@ -25,9 +25,9 @@ namespace {
 // Enough reads in flight to keep an SSD busy.
 constexpr unsigned kReadThreads = 16;
 constexpr unsigned kFlushThreads = 2;
-constexpr unsigned kCopyThreads = 4;
+constexpr unsigned kCopyThreads = 8;  // An audit takes four.
 // More than one place keeps busy, so that one that hangs can be replaced by another.
-constexpr unsigned kArchiveThreads = 16;
+constexpr unsigned kArchiveThreads = 48;  // Each is one stream, of which S3 gives under 100 MB/s.
 constexpr unsigned kHelperThreads = 4;
 // Every write waits for the loop and the log several times, so they go before a crowd of workers on their core.
 constexpr int kWorkerNiceness = 5;
@@ -75,11 +75,7 @@ class Impl final : public PosixRuntime {
 
   Instant Now() override { return BootClock(); }
   Duration WallClock() override { return std::chrono::system_clock::now().time_since_epoch(); }
-  Duration LoopCpuTime() override {
-    timespec used{};
-    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
-    return std::chrono::seconds(used.tv_sec) + std::chrono::nanoseconds(used.tv_nsec);
-  }
+  Duration LoopCpuTime() override { return posix::ThreadCpuTime(); }
 
   // The kernel starts the bound at its highest value, and lets it grow back to that if no daemon lowers it. The flag
   // STA_UNSYNC tells less: chrony leaves it set unless the kernel is to write the hardware clock.
