@@ -15,6 +15,10 @@ class HolderPace {
   bool HasRoom(Instant now) const { return static_cast<double>(outstanding_) < kLeastWindow + Recent(now); }
   Duration usual_answer_time() const { return usual_; }
   Instant answered_at() const { return answered_at_; }
+  // Whether it has answered lately enough for its usual time to hold.
+  bool Timed(Instant now) const { return usual_ > Duration() && now - answered_at_ < kTimedFor; }
+  // Whether it is worth going round, if another takes so long. A pipeline waits for the slowest of its lookups.
+  bool Trails(Duration other) const { return usual_ > other + other / 2 + kLeastLead; }
 
   void OnAsked(size_t work) { outstanding_ += work; }
   // Every ask ends, with or without an answer.
@@ -27,6 +31,8 @@ class HolderPace {
   }
 
  private:
+  static constexpr Duration kTimedFor = 10s;
+  static constexpr Duration kLeastLead = 2ms;
   static constexpr double kLeastWindow = 512;
   static constexpr std::chrono::duration<double> kWhile = 200ms;
 

@@ -259,7 +259,15 @@ void RemoteReader::OnReply(NodeId node, const Batch& batch, Instant sent_at, Res
   pace.OnEnded(batch.work);
   if (whole) {
     const bool refused = std::ranges::any_of(*answers, [](const DeepAnswer& one) { return one.error.has_value(); });
-    pace.OnAnswered(refused ? 0 : batch.work, sent_at, runtime_.Now());
+    const Instant now = runtime_.Now();
+    pace.OnAnswered(refused ? 0 : batch.work, sent_at, now);
+    std::optional<Duration> quickest;
+    for (const auto& [other, target] : targets_) {
+      if (other != node && target.pace.Timed(now))
+        quickest = std::min(quickest.value_or(Duration::max()), target.pace.usual_answer_time());
+    }
+    // With none to compare, going round it is how to time one.
+    if (pace.Trails(quickest.value_or(Duration()))) targets_[node].slow_until = now + kAvoidSlowFor;
   }
   AdvanceLine(node);
   const Error failure = answers ? Error{Code::kUnavailable} : answers.error();

@@ -1,0 +1,62 @@
+# Beats as long as the latency budget allows
+
+Area: log. Kind: decision. State: current.
+
+## The problem
+
+A write cost 2.6 times as much at 30% of a fleet's surge rate as at the surge. A flush costs three syncs, several frames
+and a record for each shard, however few writes it carries. A stream was flushed every 4 ms whatever its rate, and so
+finished in 6 ms where the target is a p99 of 25.
+
+Unless a line says otherwise, figures are local trials: two write nodes, a merge node, two backups, a gateway and 256
+shards, with clusters side by side on a machine whose load was 100 to 160 on 32 cores. Its disk stalled for seconds, so
+the data was in memory, which leaves out what syncs cost. Each was run once.
+
+## The rule
+
+A stream is flushed at multiples of 4, 8 or 12 ms on the wall clock. `BeatPacer` picks the longest that these allow:
+
+| Condition | Why |
+|---|---|
+| The beat and twice the commits' p90 fit in 24 ms | The way to the client has a link and queues much like a commit's. With round trips of 5 ms the beat stays at 4. |
+| Half the beat, the commits' p99 and 4 ms fit too | A scan or a disk stalls a few commits in a hundred, which the p90 does not show. |
+| The rate of arrivals stays within about a tenth of that at the short beat | A client with a fixed number of requests in flight would lose up to two thirds of its rate. |
+| No waiting write is from a connection that has had no two writes in one of its last 16 flushes | Beside a stream, a lone client's loss does not show in the rate. |
+
+The short beat's rate is measured in the first 96 ms of every 3 s on the wall clock. The nodes must do that together. A
+pipeline spans all owners, so while one waits long the others would see no gain from a short beat, and all would stay
+long for ever. That was reasoned, and not seen.
+
+A pipeline that waits for its replies is tried for 96 ms in every 12 s. Beside a stream more than about ten times its
+size, it is not noticed, and its calls take up to 8 ms longer.
+
+## What it gains
+
+| At 60,000 writes a second | µs a write: write nodes | Backups | All | Write p50 and p99, ms | Read p50, ms |
+|---|---|---|---|---|---|
+| Before | 10.25 | 3.82 | 19.5 | 5.7, 17.9 | 1.3 |
+| The rule, which starts within 3 s of a run of 9 | 9.51 | 3.67 | 18.8 | 10.6, 22.8 | 1.2 |
+| Always 12 ms | 9.35 | 3.65 | 18.5 | 11.4, 22.0 | 1.3 |
+| The same, and the loop rests 1 ms between turns | 8.63 | 3.55 | 17.9 | 11.8, 19.7 | 3.2 |
+
+It has not been timed on a quiet machine or a real disk. The price is latency: a calm stream's p99 rises by up to 8 ms.
+
+We had expected a third. The wrong guess was that flushes are most of a thin load's cost. With the beat at 12 ms:
+
+| Load | µs a write | Wake-ups of one owner's loop a second |
+|---|---|---|
+| Writes alone | 12.7 | 3,000 |
+| With the mix's four reads in a hundred | 18.4 | 3,700 |
+| Nearly none, as CPU shared among 60,000 writes | 3.2 | |
+
+So wake-ups for clients' packets are most of it, and a read of the mix cost 140 µs. [The gateway's rounds](gateway-rounds.md)
+deal with those. With both, 90,000 writes a second cost 13.3 µs against 17.4, of which the write nodes had 6.95 against 8.9.
+
+## What was not kept
+
+| Option | Outcome |
+|---|---|
+| Rest between turns in a thin stream | The last row above. It takes a lone reader's reply from 1.3 to 3.2 ms, and such a client must not be slowed. Loops still rest from 64,000 writes a second on. |
+| A beat of 16 ms | Only reasoned. At 12 ms the p99 was already 19 to 23. |
+| Lengthen a wait while writes keep arriving in it | Only reasoned. It needs no trials, but a gateway that sends in rounds looks like a client that has run dry. |
+| Tell waiting clients by whether they send while an earlier write is uncommitted | Only reasoned. A gateway sends just before the beat, when all has committed, so every client would seem to wait. |
