@@ -303,6 +303,8 @@ DeepReader Holder::Reader(ShardId shard, const Descent& descent) {
   };
 }
 
+void Holder::Read(std::span<deep::KeyAsker* const> askers) { impl_->reads().Read(askers); }
+
 void Holder::SetLiveLatency(Duration latency) { impl_->copy_rate().SetLatency(latency); }
 
 void Holder::BorrowDescriptors(size_t files) { impl_->store().BorrowDescriptors(files); }

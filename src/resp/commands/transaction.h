@@ -15,6 +15,8 @@
 
 namespace tercet::resp {
 
+inline constexpr std::string_view kTooManyValues = "ERR the reply would pass 64 MiB: ask for fewer keys at once";
+
 // Commands on keys that take effect as one step, each seeing the ones before it: a MULTI, or any single command.
 // It owns copies of their words.
 class Transaction {

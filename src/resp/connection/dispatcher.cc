@@ -151,6 +151,8 @@ void Dispatcher::RunOnKeys(const Command& command, Args args, Slot slot) {
   if (TryPlainWrite(command, args, slot)) return;
   if (command.verb == Verb::kGet && !asking_ && pipeline_.TryGet(slot, args[1])) return;
   if (command.verb == Verb::kGet) return Submit(std::make_shared<GetJob>(client_.protocol, args[1]), slot);
+  if (command.verb == Verb::kMget && args.size() <= 1 + MgetJob::kMostKeys)
+    return Submit(std::make_shared<MgetJob>(client_.protocol, args.subspan(1)), slot);
   if (command.job != nullptr) {
     Parse<std::shared_ptr<Job>> job = command.job(args, client_.protocol);
     return job ? Submit(std::move(*job), slot) : Refuse(job.error().reply);
