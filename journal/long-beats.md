@@ -49,7 +49,7 @@ We had expected a third. The wrong guess was that flushes are most of a thin loa
 | With the mix's four reads in a hundred | 18.4 | 3,700 |
 | Nearly none, as CPU shared among 60,000 writes | 3.2 | |
 
-So wake-ups for clients' packets are most of it, and a read of the mix cost 140 µs. [The gateway's rounds](gateway-rounds.md)
+So wake-ups for clients' packets are most of it, and a read of the mix cost 140 µs. The gateway's rounds
 deal with those. With both, 90,000 writes a second cost 13.3 µs against 17.4, of which the write nodes had 6.95 against 8.9.
 
 ## What was not kept
