@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <utility>
 
 #include "peer/frame.h"
@@ -24,6 +25,14 @@ constexpr uint64_t kBatchKeyBytes = 256 * kKiB;
 // A message is about a millisecond of work for its receiver, so that both ends stay busy.
 constexpr size_t kBatchWork = DeepQueries::kMaxQueries;
 constexpr size_t kRangeWork = 8;
+constexpr size_t kAskersAhead = 4;  // To prefetch.
+
+// What speaks against asking a holder. They add up.
+constexpr int kSlow = 1;
+constexpr int kAiling = 2;
+constexpr int kSlowAndFull = 4;
+constexpr int kNotKnownWhole = 8;
+constexpr int kSuspected = 16;
 
 // A query of very many keys has reserved its room, and must not close the window to all others.
 size_t WorkOf(const Query& query) {
@@ -52,7 +61,20 @@ Duration TimeToRead(const Query& query) {
 RemoteReader::RemoteReader(Runtime& runtime, Peers& peers, const ClusterMap& map, Duration timeout)
     : runtime_(runtime), peers_(peers), map_(map), timeout_(timeout), flush_(runtime, [this] {
         for (auto& [node, batch] : std::exchange(unsent_, {})) Send(node, std::move(batch));
+        for (const auto& [node, target] : targets_) {
+          if (!target.unsent_keys.askers.empty()) SendKeys(node);
+        }
       }) {}
+
+void RemoteReader::SetDescent(ShardId shard, const Descent& descent) {
+  descents_.erase(shard);
+  if (descent.since != 0) descents_.emplace(shard, descent);
+}
+
+std::optional<Descent> RemoteReader::DescentOf(ShardId shard) const {
+  const auto found = descents_.find(shard);
+  return found == descents_.end() ? std::nullopt : std::optional(found->second);
+}
 
 void RemoteReader::Read(DeepQuery query, AnswerCallback done) {
   if (pending_count_ >= kMaxPending || runtime_.Chaos("deep.refuse_read")) {
@@ -68,6 +90,108 @@ void RemoteReader::Read(DeepQuery query, AnswerCallback done) {
   read->began = runtime_.Now();
   read->alone = IsLarge(read->query.query);
   Dispatch(std::move(read));
+}
+
+void RemoteReader::Read(std::span<KeyAsker* const> askers, bool flat) {
+  struct Known {
+    NodeId node;
+    int penalty;
+    Target* target;
+  };
+  const Instant now = runtime_.Now();
+  boost::container::small_vector<Known, 8> known;
+  const auto choose = [&](const ReadRoute& route) {
+    Known best{.penalty = kNotKnownWhole};
+    for (auto node = route.whole.begin(); node != route.whole.end() && best.penalty > 0; ++node) {
+      auto found = std::ranges::find(known, *node, &Known::node);
+      if (found == known.end()) found = known.insert(found, {*node, PenaltyOf(*node, now), &targets_[*node]});
+      if (found->penalty < best.penalty) best = *found;
+    }
+    return best;
+  };
+  for (KeyAsker* asker : askers) {
+    const KeyAsk& ask = asker->ask;
+    const ReadRoute& route = routes_.Get(ask.shard);
+    const bool usual = flat && !route.empty_at && !descents_.contains(ask.shard) && pending_count_ < kMaxPending &&
+                       !runtime_.Chaos("deep.ask_by_query");
+    const auto [node, penalty, target] = usual ? choose(route) : Known();
+    if (target == nullptr || !target->line.empty() || !target->pace.HasRoom(now)) {
+      DeepQuery query = QueryOf(ask);
+      query.descent = DescentOf(ask.shard);
+      Read(std::move(query), [asker](Result<Answer> answer) { asker->OnAnswer(std::move(answer)); });
+      continue;
+    }
+    ++pending_count_;
+    target->pace.OnAsked(ask.count);
+    Batch& batch = target->unsent_keys;
+    if (batch.askers.empty()) {
+      batch.askers.reserve(kMostAskedKeys);
+      batch.began = now;
+      flush_.Request();
+    }
+    batch.askers.push_back(asker);
+    batch.work += ask.count;
+    AppendAsk(target->unsent_asks, ask);
+    if (batch.work >= kBatchWork || target->unsent_asks.size() > kBatchKeyBytes) SendKeys(node);
+  }
+}
+
+void RemoteReader::SendKeys(NodeId node) {
+  Target& target = targets_[node];
+  auto sent = std::make_shared<Batch>(std::exchange(target.unsent_keys, {}));
+  sent->first_id = last_id_ + 1;
+  last_id_ += sent->askers.size();
+  repeats_.OnFirstAsk(sent->work);
+  runtime_.Count("deep.key_batches");
+  peers_.Call(node, DeepKeys{Bytes(nullptr, target.unsent_asks.view()), sent->first_id}, timeout_,
+              life_.Bind([this, node, sent](Result<DeepKeys::Reply> reply) {
+                OnStates(node, std::exchange(*sent, {}), std::move(reply));
+              }));
+  target.unsent_asks.Clear();
+  Watch(node, {}, std::move(sent));
+}
+
+RemoteReader::Attempt RemoteReader::AttemptOf(const Batch& batch, size_t ask) {
+  auto read = std::make_shared<Pending>();
+  read->query = QueryOf(batch.askers[ask]->ask);
+  read->query.id = batch.first_id + ask;
+  read->done = [asker = batch.askers[ask]](Result<Answer> answer) { asker->OnAnswer(std::move(answer)); };
+  read->began = read->asked_at = batch.began;
+  read->attempt = 1;
+  return {std::move(read), 1};
+}
+
+void RemoteReader::Unflatten(Batch& batch) {
+  for (size_t i = 0; i < batch.askers.size(); ++i) batch.attempts.push_back(AttemptOf(batch, i));
+  batch.askers.clear();
+}
+
+void RemoteReader::OnStates(NodeId node, Batch batch, Result<DeepKeys::Reply> reply) {
+  const bool hedged = batch.askers.empty();
+  std::vector<std::string_view> states(hedged ? batch.attempts.size() : batch.askers.size());
+  std::string_view text = reply ? reply->states.view() : std::string_view();
+  bool sound = reply.has_value();
+  for (size_t i = 0; sound && i < states.size(); ++i) sound = TakeString(text, states[i]);
+  if (!sound || std::ranges::count_if(states, &std::string_view::empty) != std::ssize(reply->others)) {
+    Unflatten(batch);
+    return OnReply(node, batch, batch.began, Fail(reply ? Error{Code::kUnavailable} : reply.error()));
+  }
+
+  Batch rest{.work = batch.work};
+  std::vector<DeepAnswer> answers;
+  auto other = reply->others.begin();
+  for (size_t i = 0; i < states.size(); ++i) {
+    if (!hedged && !states[i].empty()) {
+      if (i + kAskersAhead < states.size()) PrefetchBytes(batch.askers[i + kAskersAhead], KeyAsker::kUsualBytes);
+      --pending_count_;
+      batch.askers[i]->OnStates(states[i]);
+      continue;
+    }
+    rest.attempts.push_back(hedged ? batch.attempts[i] : AttemptOf(batch, i));
+    const bool keys_only = rest.attempts.back().read->query.query.keys_only;
+    answers.push_back(states[i].empty() ? std::move(*other++) : DeepAnswer{AnswerOf(states[i], keys_only)});
+  }
+  OnReply(node, rest, batch.began, std::move(answers));
 }
 
 void RemoteReader::Dispatch(std::shared_ptr<Pending> read) {
@@ -137,12 +261,16 @@ Error RemoteReader::WhyUnanswered(const Pending& read) const {
   return {Code::kUnavailable, fmt::format("no node with the files of shard {} answers", shard)};
 }
 
+int RemoteReader::PenaltyOf(NodeId node, Instant now) {
+  int penalty = 0;
+  if (const Target& target = targets_[node]; target.slow_until > now)
+    penalty += target.pace.HasRoom(now) ? kSlow : kSlowAndFull;
+  if (const NodeInfo* info = map_.Find(node); info != nullptr && DelaysReads(info->health_fault)) penalty += kAiling;
+  if (node == peers_.self().node || peers_.Suspected(node)) penalty += kSuspected;
+  return penalty;
+}
+
 std::optional<NodeId> RemoteReader::Choose(const Pending& read, Instant now) {
-  constexpr int kSlow = 1;
-  constexpr int kAiling = 2;
-  constexpr int kSlowAndFull = 4;
-  constexpr int kNotKnownWhole = 8;
-  constexpr int kSuspected = 16;
   const ReadRoute& route = routes_.Get(read.query.shard);
   std::optional<NodeId> best;
   int best_penalty = 0;
@@ -151,13 +279,11 @@ std::optional<NodeId> RemoteReader::Choose(const Pending& read, Instant now) {
     if (best && best_penalty <= penalty) return;
     if (node == peers_.self().node || Contains(read.overdue, node) || Contains(read.refused, node)) return;
     if (Contains(read.moved_on, node)) return;
-    if (const Target& target = targets_[node]; target.slow_until > now) {
-      // When all holders are busy, a place in a second one's queue only makes every queue longer.
-      if (queued && now - read.asked_at < kLateFactor * target.pace.usual_answer_time()) return;
-      penalty += target.pace.HasRoom(now) ? kSlow : kSlowAndFull;
-    }
-    if (const NodeInfo* info = map_.Find(node); info != nullptr && DelaysReads(info->health_fault)) penalty += kAiling;
-    if (peers_.Suspected(node)) penalty += kSuspected;
+    // When all holders are busy, a place in a second one's queue only makes every queue longer.
+    const Target& target = targets_[node];
+    if (queued && target.slow_until > now && now - read.asked_at < kLateFactor * target.pace.usual_answer_time())
+      return;
+    penalty += PenaltyOf(node, now);
     if (best && best_penalty <= penalty) return;
     best = node;
     best_penalty = penalty;
@@ -245,11 +371,14 @@ void RemoteReader::Send(NodeId node, Batch batch) {
     OnReply(node, std::exchange(*sent, {}), now, std::move(answers));
   }));
   for (size_t i = 0; i < sent->attempts.size(); ++i) sent->attempts[i].read->query = std::move(message.queries[i]);
-  if (runtime_.Chaos("deep.hedge_at_once")) {
-    return runtime_.After(0ms, life_.Bind([this, node, sent] { Hedge(node, sent->attempts); }));
-  }
   const Duration reading = std::min(TimeToRead(sent->attempts.front().read->query.query), timeout_ / 2);
-  HedgeAfter(kHedgeAfter + reading, node, now + reading, std::move(sent));
+  Watch(node, reading, std::move(sent));
+}
+
+void RemoteReader::Watch(NodeId node, Duration reading, std::shared_ptr<Batch> batch) {
+  if (runtime_.Chaos("deep.hedge_at_once"))
+    return runtime_.After(0ms, life_.Bind([this, node, batch] { Hedge(node, *batch); }));
+  HedgeAfter(kHedgeAfter + reading, node, runtime_.Now() + reading, std::move(batch));
 }
 
 void RemoteReader::OnReply(NodeId node, const Batch& batch, Instant sent_at, Result<std::vector<DeepAnswer>> answers) {
@@ -259,7 +388,15 @@ void RemoteReader::OnReply(NodeId node, const Batch& batch, Instant sent_at, Res
   pace.OnEnded(batch.work);
   if (whole) {
     const bool refused = std::ranges::any_of(*answers, [](const DeepAnswer& one) { return one.error.has_value(); });
-    pace.OnAnswered(refused ? 0 : batch.work, sent_at, runtime_.Now());
+    const Instant now = runtime_.Now();
+    pace.OnAnswered(refused ? 0 : batch.work, sent_at, now);
+    std::optional<Duration> quickest;
+    for (const auto& [other, target] : targets_) {
+      if (other != node && target.pace.Timed(now))
+        quickest = std::min(quickest.value_or(Duration::max()), target.pace.usual_answer_time());
+    }
+    // With none to compare, going round it is how to time one.
+    if (pace.Trails(quickest.value_or(Duration()))) targets_[node].slow_until = now + kAvoidSlowFor;
   }
   AdvanceLine(node);
   const Error failure = answers ? Error{Code::kUnavailable} : answers.error();
@@ -282,18 +419,26 @@ void RemoteReader::OnReply(NodeId node, const Batch& batch, Instant sent_at, Res
 
 void RemoteReader::HedgeAfter(Duration wait, NodeId node, Instant sent_at, std::shared_ptr<Batch> batch) {
   runtime_.After(wait, life_.Bind([this, node, sent_at, batch = std::move(batch)] {
-    if (batch->attempts.empty()) return;
+    if (batch->work == 0) return;
     const Instant due = std::min(targets_[node].pace.answered_at() + kHedgeAfter, sent_at + kHedgeBusyAfter);
     const Duration left = due - runtime_.Now();
-    left > Duration::zero() ? HedgeAfter(left, node, sent_at, batch) : Hedge(node, batch->attempts);
+    if (left > Duration::zero()) return HedgeAfter(left, node, sent_at, batch);
+    // While no read may be repeated, a flat batch would only cost more as queries.
+    const Instant now = runtime_.Now();
+    if (!batch->askers.empty() && now < sent_at + kAskAgainAfter && !peers_.Suspected(node) && !repeats_.Allows(now)) {
+      targets_[node].slow_until = now + kAvoidSlowFor;
+      return HedgeAfter(kRoundPause, node, sent_at, batch);
+    }
+    Hedge(node, *batch);
   }));
 }
 
-void RemoteReader::Hedge(NodeId node, const std::vector<Attempt>& attempts) {
-  if (attempts.empty()) return;
+void RemoteReader::Hedge(NodeId node, Batch& batch) {
+  if (batch.work == 0) return;
+  Unflatten(batch);
   runtime_.Count("deep.reads_hedged");
   targets_[node].slow_until = runtime_.Now() + kAvoidSlowFor;
-  for (const Attempt& attempt : attempts) {
+  for (const Attempt& attempt : batch.attempts) {
     if (!attempt.IsLatest()) continue;
     attempt.read->overdue.push_back(node);
     Dispatch(attempt.read);

@@ -84,8 +84,8 @@ void GetRange(const Call& call, Reply& reply) {
 constexpr auto kStringRows = std::to_array<Command>({
     {.name = "get", .arity = 2, .group = Group::kRead, .verb = Verb::kGet, .keys = Keys::kFirst, .needs = Needs::kValue,
      .run = Get, .summary = "Returns a key's value."},
-    {.name = "mget", .arity = -2, .group = Group::kRead, .keys = Keys::kAll, .needs = Needs::kValue, .run = Mget,
-     .summary = "Returns the values of keys of one slot."},
+    {.name = "mget", .arity = -2, .group = Group::kRead, .verb = Verb::kMget, .keys = Keys::kAll, .needs = Needs::kValue,
+     .run = Mget, .summary = "Returns the values of keys of one slot."},
     {.name = "strlen", .arity = 2, .group = Group::kRead, .keys = Keys::kFirst, .needs = Needs::kState, .run = Strlen,
      .summary = "Returns the length of a key's value."},
     {.name = "getset", .arity = 3, .group = Group::kWrite, .keys = Keys::kFirst, .needs = Needs::kValue, .run = GetSet,

@@ -136,7 +136,7 @@ Parse<std::vector<Mutation>> Transaction::Run(std::span<const Row> rows, Reply& 
       changes.push_back({cell.key, std::nullopt, cell.version});
     }
   }
-  if (reply.size() > kMaxRequestBytes) return Wrong("ERR the reply would pass 64 MiB: ask for fewer keys at once");
+  if (reply.size() > kMaxRequestBytes) return Wrong(std::string(kTooManyValues));
   if (std::max(grown, written) > kMaxRequestBytes) return Wrong("ERR a transaction may write at most 64 MiB");
   return changes;
 }
