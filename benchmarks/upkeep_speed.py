@@ -1,10 +1,11 @@
 #!/usr/bin/python3
 """Times `verify`, a purge that must move every value, and a blank backup's copy from five capped sources. Prints JSON.
 
-    benchmarks/upkeep_speed.py --dir /dev/shm --held-mb 1500
+    benchmarks/upkeep_speed.py --dir /dev/shm --held-mb 2400
 
 The goals: a purge moves 150 MB/s on each merge node, and the copy gets three times one source's cap, while the p99 of
-writes at most doubles. The program is $TERCET, or else the release build.
+writes at most doubles. A shard of under eight files does not fill a taker by itself, so --held-mb under 2400 makes
+the copy easy. The program is $TERCET, or else the release build.
 """
 
 import argparse
@@ -73,7 +74,7 @@ def catch_up(cluster: Cluster) -> dict[str, Any]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--dir", type=Path, required=True)
-    parser.add_argument("--held-mb", type=int, default=1500)
+    parser.add_argument("--held-mb", type=int, default=2400)
     options = parser.parse_args()
     count, share_mb = options.held_mb * 10**6 // VALUE_BYTES, options.held_mb / MERGE_NODES
     with (tempfile.TemporaryDirectory(dir=options.dir) as folder,

@@ -18,6 +18,8 @@ constexpr uint64_t kFirstReadBytes = 16 * kKiB;
 constexpr uint64_t kMostHeadBytes = 1 * kGiB;
 // One stream of S3 takes about as long for so many bytes as for a request with none.
 constexpr uint64_t kWideRangeBytes = 2 * kMiB;
+// Such a store sends the parts of one append side by side.
+constexpr uint64_t kWideAppendBytes = 24 * kMiB;
 
 // Every object but a deep file begins with this and an encoded struct.
 struct Header {
@@ -193,9 +195,16 @@ Result<> Repository::Write(const std::string& path, std::string_view content, st
   head.replace(0, sizeof(Header::checksum), RawBytes(ChecksumOfHead(head)));
   const auto writer = Create(path);
   if (!writer) return Fail(writer.error());
-  Result<> written = (*writer)->Append(head);
-  for (const std::string& bytes : rest) written = written.and_then([&] { return (*writer)->Append(bytes); });
-  return written.and_then([&] { return (*writer)->Finish(); });
+  const uint64_t gathered_bytes = store_->width() > 1 ? kWideAppendBytes : 0;
+  std::string gathered = std::move(head);
+  for (const std::string& bytes : rest) {
+    if (gathered.size() >= gathered_bytes) {
+      if (Result<> written = (*writer)->Append(gathered); !written) return written;
+      gathered.clear();
+    }
+    gathered += bytes;
+  }
+  return (*writer)->Append(gathered).and_then([&] { return (*writer)->Finish(); });
 }
 
 bool Repository::Lacks(const std::string& path) const {

@@ -10,7 +10,7 @@
 namespace tercet::archive {
 namespace {
 
-constexpr uint64_t kPieceBytes = 4 * kMiB;
+constexpr uint64_t kPieceBytes = 2 * kMiB;
 
 }  // namespace
 

@@ -5,9 +5,9 @@ namespace {
 
 // Well under the threads of Pool::kArchive, so that streams that hang leave some to ship the log and look for fences.
 constexpr size_t kMostUploadStreams = 16;
-// A stream gathers a part of its object before it sends that. Six of the largest carry about 400 MB/s to S3.
-constexpr uint64_t kUploadPartBytes = 16 * kMiB;
-constexpr uint64_t kMostGatheredBytes = 6 * kUploadPartBytes;
+// A stream gathers a part of its object before it sends that. Each of the largest carries about 45 MB/s to S3.
+constexpr uint64_t kUploadPartBytes = 8 * kMiB;
+constexpr uint64_t kMostGatheredBytes = 12 * kUploadPartBytes;
 constexpr Duration kUploadRetryAfter = 1s;
 
 }  // namespace

@@ -24,7 +24,7 @@ constexpr int kTries = 4;
 constexpr size_t kRequestsAtOnce = 32;
 constexpr Duration kPauseStep = 100ms;
 // An object may have 10,000 parts, so they grow by this much with each thousand.
-constexpr uint64_t kPartBytes = 16 * kMiB;
+constexpr uint64_t kPartBytes = 8 * kMiB;
 
 struct Server {
   Address address;
@@ -209,7 +209,7 @@ class S3Store final : public ObjectStore {
   std::optional<S3Credentials> credentials_;  // The last that could be read.
 };
 
-// A small object goes in one request, and a large one in parts.
+// A small object goes in one request, and a large one in parts. Those that are appended at once go side by side.
 class S3Writer final : public ObjectWriter {
  public:
   S3Writer(S3Store& store, std::string name) : store_(store), name_(std::move(name)) {}
@@ -219,29 +219,41 @@ class S3Writer final : public ObjectWriter {
 
   Result<> Append(std::string_view bytes) override {
     buffer_ += bytes;
-    return buffer_.size() < kPartBytes * (1 + part_count_ / 1000) ? Result<>() : SendPart();
+    return buffer_.size() < part_bytes() ? Result<>() : SendParts();
   }
 
   Result<> Finish() override {
     if (upload_.empty()) return store_.Ask("PUT", name_, {}, buffer_).map([](const HttpReply&) {});
-    if (Result<> sent = buffer_.empty() ? Result<>() : SendPart(); !sent) return sent;
+    if (Result<> sent = buffer_.empty() ? Result<>() : SendParts(); !sent) return sent;
     const std::string list = fmt::format("<CompleteMultipartUpload>{}</CompleteMultipartUpload>", parts_);
     return store_.Ask("POST", name_, {{"uploadId", upload_}}, list).map([this](const HttpReply&) { upload_.clear(); });
   }
 
  private:
-  Result<> SendPart() {
+  uint64_t part_bytes() const { return kPartBytes * (1 + part_count_ / 1000); }
+
+  Result<> SendParts() {
     if (upload_.empty()) {
       const auto begun = store_.Ask("POST", name_, {{"uploads", ""}});
       if (!begun) return Fail(begun.error());
       upload_ = Parsed(begun->body).get("InitiateMultipartUploadResult.UploadId", "");
       if (upload_.empty()) return Fail(Code::kIo, "the S3 server gave no id for the upload of " + name_);
     }
-    const S3Query query{{"partNumber", std::to_string(++part_count_)}, {"uploadId", upload_}};
-    return store_.Ask("PUT", name_, query, buffer_).map([this](const HttpReply& reply) {
-      parts_ += fmt::format("<Part><PartNumber>{}</PartNumber><ETag>{}</ETag></Part>", part_count_, reply.etag);
-      buffer_.clear();
+    std::vector<Result<HttpReply>> replies(std::max<size_t>(buffer_.size() / part_bytes(), 1));
+    std::atomic<size_t> next = 0;
+    store_.SideBySide(replies.size(), [&] {
+      for (size_t i = next++; i < replies.size(); i = next++) {
+        const size_t size = i + 1 < replies.size() ? part_bytes() : std::string_view::npos;
+        const S3Query query{{"partNumber", std::to_string(part_count_ + i + 1)}, {"uploadId", upload_}};
+        replies[i] = store_.Ask("PUT", name_, query, std::string_view(buffer_).substr(i * part_bytes(), size));
+      }
     });
+    for (const Result<HttpReply>& reply : replies) {
+      if (!reply) return Fail(reply.error());
+      parts_ += fmt::format("<Part><PartNumber>{}</PartNumber><ETag>{}</ETag></Part>", ++part_count_, reply->etag);
+    }
+    buffer_.clear();
+    return {};
   }
 
   S3Store& store_;
