@@ -1,4 +1,4 @@
-# Waiting for a backup that reboots
+# Waiting for a holder that reboots
 
 Area: control. Kind: decision. State: current.
 
@@ -29,10 +29,31 @@ So new files have two copies during the wait, as the old ones do. The log has th
 
 For ten minutes a shard has two copies where it would have been gaining its third. [spread.md](spread.md) has the odds.
 
-A merge node's files still move after 1.5 s, because hand-offs need a merger. One that returns gets its shards back, and the copies to its substitutes are dropped.
-We did not extend the wait to it. A substitute that put off the old files could not merge them, so garbage would grow on every holder of the shard for ten minutes, past what disks are sized for.
-With zones, a substitute in another zone also displaces a backup there, whose files are then copied too.
 A move of another holder for balance also ends that shard's wait, since the new holder lacks files.
+
+## Merge nodes
+
+At first a merge node's files moved after 1.5 s, because hand-offs need a merger. We believed that a node which returned had the copies to its substitutes dropped. It did not (SZ2): after 4 s away, holders read 3.9 to 4.2 times the node's data, which would take hours at 2 TB.
+The substitute went on pulling until its release. And each new former holder had all three holders verify whole shards, once for the node that left and once for its substitute.
+
+| Option | |
+|---|---|
+| Keep it listed, as a backup is | Only reasoned. Ten minutes without hand-offs is far more debt than a write node may have |
+| The substitute decides alone, from the map | Only reasoned. It can't see a drain or a replacement, its clock would start anew with each restart, and status could not say why |
+| A substitute takes the hand-offs at once, and the map tells it to defer the old files | Chosen. The rule is the same `CanWaitFor`, with the same clock. An older node ignores the flag and copies |
+
+The substitute can't merge the old files, so garbage grows on every holder. So it ends the wait itself once its new files are a quarter of the old, a holder is short of room, or a purge runs. A shard of under 1 MiB does not wait at all.
+
+Four more things had to change before nothing old was read:
+
+- **Audits wait too.** No former holder can be released while the substitute lacks files.
+- **An audit reads only what the former holder has.** It asks, and reads everything if it gets no answer. What that node pulls later is checked against its hash as it arrives, so it came from a sound copy.
+- **The node gets all its shards back.** The balance would give it an even share, and leave the rest to be copied.
+- **The owner's manifest can outrun the map.** We had taken that race for too short to matter, and the simulator did not show it. On real processes it read 11 to 16 MB of 262, since an audit's first reads begin at once. For 2 s a holder now defers while its map is behind its epoch. SZ2 then read 0.2 MB.
+
+A new leader knows no former holders. It keeps what the map said until the owners report, and then notes which unreleased nodes it sees down. Our first version forgot the second part, and copied everything as the node returned.
+
+What is left: if a leader takes over and the node is back before that leader has seen it down, its shards are copied. During the wait the shards' old files have two copies, and status is not healthy.
 
 ## Checks
 

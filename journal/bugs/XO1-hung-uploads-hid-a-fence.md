@@ -8,7 +8,7 @@ Area: archive. Kind: bug. State: fixed.
 
 **Cause.** A backup has one call of each kind under way, except those that drop an upload. It began another upload each second, so the aborts took all 16 threads of the archive's pool. The backup that stood in did the same.
 
-**Fix.** No upload begins while one is being dropped. So a run of the archive never has more than 10 calls under way.
+**Fix.** No upload begins while one is being dropped. So a run of the archive never had more than 10 calls under way. Uploads have since got [up to 16 streams](../archive-at-size.md), and the pool 48 threads.
 
 **Other ways.** A pool for the looks alone would have left the log unshipped.
 

@@ -1,0 +1,27 @@
+# Catching up, verifying and purging at size
+
+Area: storage. Kind: decision. State: current.
+
+## The problem
+
+At full size a holder has terabytes. Five sources of 40 MiB/s gave a blank backup 43. `verify` read one file at a time, and listed all in one turn of the loop, which took 273 ms at 462,000 files. A purge moved 24 MB/s on a merge node.
+
+Figures are from `benchmarks/upkeep_speed.py` on a quiet machine, old and new alternately, three times each. The old held 800 MB and the new 2,400.
+
+## Several sources
+
+A shard's old files come from one source, and one shard's files filled all the slots. Now a free slot goes to the source with the fewest, among the shards with the fewest copies. Each source also gets an even share of the window, or the slowest would gather it.
+Taking four shards at once was the plan, but neighbouring shards may have one source.
+
+Five sources of 21 MB/s gave 70 to 72, and the p99 of 20,000 writes/s did not rise (16.6 ms calm, 14.3 to 16.6 beside the copy). We think that the rest is lost at the end, when only the source with three of the ten shards is left.
+**That run does not show the gain.** The old program got 69, since its shards were so small that several fitted in the slots. `History.ComesFromAllItsSourcesAtOnce` has shards of 24 files, and demands four times one source.
+
+## Verify
+
+Four files are read at once. Audits take turns, five at a time, and list their files only then. `verify` begins eight shards in a turn of the loop.
+In memory, 2,400 MB on eight holders took 0.8 s and 800 MB had taken 0.3, which shows no gain. Real disks, and the length of a turn at two million files, were not measured.
+
+## Purge
+
+A purge's merges kept the pace that spreads ordinary merges out, which on a quiet cluster is at its floor. While one runs, only `merge_bytes_per_second` and the spare disk now bound the node's merges.
+The whole command went from 32, 32 and 33 MB/s a merge node to 142, 134 and 138, against a goal of 150. That counts the seconds that its other steps take. Writers' latency beside such a purge was not measured.
