@@ -4,8 +4,8 @@
     benchmarks/archive_speed.py --dir /dev/shm --backups 2 --held-mb 2000
 
 A rate counts from the first request for a deep file to the last, and is that of all backups together.
-The goals: each backup uploads and checks 300 MB/s, and a command restores 800. The mock keeps the archive in memory, and
-is one Python process, which tops out at about 1.5 GB/s. The program is $TERCET, or else the release build.
+The goals: each backup uploads and checks 300 MB/s, and a command restores 800. The mock keeps the archive in memory,
+and is one Python process. The program is $TERCET, or else the release build.
 """
 
 import argparse
@@ -33,7 +33,8 @@ def fill(cluster: Cluster, count: int) -> None:
         if number % 100 == 99:
             pipeline.execute()
     pipeline.execute()
-    cluster.wait_status(lambda status: status["healthy"] and status["debt_bytes"] + status["merge_debt_bytes"] < 1e5, 300)
+    cluster.wait_status(lambda status: status["healthy"] and status["debt_bytes"] + status["merge_debt_bytes"] < 1e5,
+                        timeout=300)
 
 
 def main() -> None:
@@ -43,7 +44,8 @@ def main() -> None:
     parser.add_argument("--shards", type=int, default=8)
     parser.add_argument("--held-mb", type=int, default=2000)
     options = parser.parse_args()
-    count, figures = options.held_mb * 10**6 // VALUE_BYTES, {}
+    count = options.held_mb * 10**6 // VALUE_BYTES
+    figures: dict[str, dict[str, float]] = {}
 
     def measure(name: str, cluster: Cluster, *command: str) -> str:
         s3.file_requests.clear()

@@ -35,7 +35,8 @@ def seconds_of(cluster: Cluster, command: str) -> float:
 
 
 def write_p99_ms(cluster: Cluster) -> float:
-    flags = ["--rate=20k", "--ops=set", "--meters=2000", "--threads=2", "--duration=3s", "--warmup=0s", "--no-read-back"]
+    flags = ["--rate=20k", "--ops=set", "--meters=2000", "--threads=2", "--duration=3s", "--warmup=0s",
+             "--no-read-back"]
     p99: float = json.loads(cluster.run("bench", *flags, "--json").stdout)["total"]["write"]["p99_ms"]
     return p99
 

@@ -14,7 +14,7 @@ A shard's old files come from one source, and one shard's files filled all the s
 Taking four shards at once was the plan, but neighbouring shards may have one source.
 
 Five sources of 21 MB/s gave 70 to 72, and the p99 of 20,000 writes/s did not rise (16.6 ms calm, 14.3 to 16.6 beside the copy). We think that the rest is lost at the end, when only the source with three of the ten shards is left.
-**That run does not show the gain.** The old program got 69, since its shards were so small that several fitted in the slots. `History.ComesFromAllItsSourcesAtOnce` has shards of 24 files, and demands four times one source.
+The old program got 69 in that run, since its shards were so small that several fitted in the slots. With the same 2,400 MB it got 23, in one local trial on a busy machine. `History.ComesFromAllItsSourcesAtOnce` has shards of 24 files, and demands four times one source.
 
 ## Verify
 

@@ -245,7 +245,8 @@ def test_s3_with_object_lock_and_a_virtual_host_takes_an_archive_that_restores()
         with Cluster(Path("cluster").absolute(), {"hand_off_after": "1s"}, shards=4,
                      **dict(flag[2:].split("=") for flag in flags)) as cluster:
             load(cluster, {**ROWS, **large})
-            started = cluster.run("archive", "start", "--to=s3://locked/prod", "--base-every=1s", "--keep-for=1s", *flags)
+            started = cluster.run("archive", "start", "--to=s3://locked/prod", "--base-every=1s", "--keep-for=1s",
+                                  *flags)
             assert "keeps old versions" in started.stdout
             first = listing(*place)["times"][0]["first"]
             snapshot = cluster.run("snapshot", "create", "--to=s3://locked/prod", *flags).stdout.split()[-1]
