@@ -166,7 +166,7 @@ Result<> WriteSnapshot(const Repository& place, const std::string& id, Snapshot 
         return marked ? place.WriteMark(id, snapshot) : Result<>();
       });
   if (written) return {};
-  return place.RemoveWithMark(SnapshotPath(id)).and_then([&] { return written; });
+  return place.RemoveWithMark(SnapshotPath(id)).and_then([&]() -> Result<> { return Fail(written.error()); });
 }
 
 }  // namespace tercet::archive
