@@ -87,6 +87,12 @@ inline constexpr Feature kEras{5};
 // An owner has about eight standbys. An older controller would gather them into two again whenever it led.
 inline constexpr Feature kEightStandbys{5};
 
+// Holders take the small reads of many shards as one flat batch.
+inline constexpr Feature kKeyBatches{5};
+
+// A table that a holder writes has a list of its tags.
+inline constexpr Feature kStemLists{5};
+
 // Each backup checks the shards that it ships for a snapshot.
 inline constexpr Feature kSharedSnapshotChecks{5};
 

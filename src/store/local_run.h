@@ -29,7 +29,15 @@ class LocalRun final : public Run {
 
   // False if it surely has no key, and no tag prefix, with this Hash. It reads only memory.
   bool MayHold(uint64_t hash) const { return filter_.empty() || FilterMayHold(filter(), hash); }
-  void PrefetchMayHold(uint64_t hash) const { PrefetchFilter(filter(), hash); }
+  // What a search looks at first.
+  void Prefetch() const {
+    PrefetchLine(&filter_);
+    PrefetchBytes(&table_, sizeof(Table));
+  }
+  void PrefetchMayHold(uint64_t hash) const {
+    if (!filter_.empty()) PrefetchFilter(filter(), hash);
+  }
+  std::string_view filter() const { return {reinterpret_cast<const char*>(filter_.data()), filter_bytes()}; }
   const Table& table() const { return table_; }
   // What a state from this run's table stands for: itself, or a tombstone if its value is lost.
   std::string_view Effective(std::string_view state) const { return lost_.empty() ? state : UnlessLost(state); }
@@ -42,7 +50,6 @@ class LocalRun final : public Run {
     std::array<char, kFilterLineBytes> bytes;
   };
 
-  std::string_view filter() const { return {reinterpret_cast<const char*>(filter_.data()), filter_bytes()}; }
   std::string_view UnlessLost(std::string_view state) const;
 
   std::vector<FilterLine> filter_;

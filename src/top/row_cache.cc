@@ -7,15 +7,21 @@
 #include "base/codec.h"
 #include "base/hash.h"
 #include "base/prefetch.h"
+#include "store/local_run.h"
 #include "store/room.h"
 #include "store/state.h"
+#include "top/top.h"
 
 namespace tercet {
 namespace {
 
-constexpr size_t kMostRowBytes = 4 * kKiB;      // Of key and value. For larger ones the round trip matters little.
+// A row may take this share of the ring, within these bounds.
+constexpr uint64_t kLeastRows = 1024;
+constexpr uint64_t kUsualMostRowBytes = 4 * kKiB;
+constexpr uint64_t kMostRowBytes = 36 * kKiB;
 constexpr uint64_t kBytesPerBucket = 1 * kKiB;  // About five usual rows, in eight cells.
 constexpr uint64_t kLeastBytes = 16 * kKiB;
+constexpr uint64_t kShareOfChanges = 16;
 constexpr unsigned kMarkBits = 8;
 constexpr unsigned kPlaceShift = kMarkBits + 3;
 constexpr size_t kMostLines = 8;
@@ -42,16 +48,47 @@ struct [[gnu::packed]] RowCache::Header {
   uint16_t state_bytes = 0;
 };
 
+RowCache::Changes::Changes(std::shared_ptr<uint64_t> room, std::vector<std::string> filters)
+    : room_(std::move(room)), filters_(std::move(filters)) {
+  for (const std::string& filter : filters_) *room_ -= filter.size();
+}
+
+RowCache::Changes::~Changes() {
+  for (const std::string& filter : filters_) *room_ += filter.size();
+}
+
+bool RowCache::Changes::MayHold(std::string_view key) const {
+  return std::ranges::any_of(filters_,
+                             [hash = Hash(key)](const std::string& filter) { return FilterMayHold(filter, hash); });
+}
+
 RowCache::RowCache(uint64_t budget_bytes)
-    : bucket_count_(std::max(budget_bytes, kLeastBytes) / kBytesPerBucket),
+    : bucket_count_(std::max(budget_bytes - budget_bytes / kShareOfChanges, kLeastBytes) / kBytesPerBucket),
       ring_bytes_(bucket_count_ * (kBytesPerBucket - sizeof(Bucket))),
-      head_(ring_bytes_ + 1) {}
+      head_(ring_bytes_ + 1),
+      room_for_changes_(std::make_shared<uint64_t>(budget_bytes / kShareOfChanges)) {}
+
+std::unique_ptr<RowCache::Changes> RowCache::Succeed(Era& era, const Runs& runs) {
+  uint64_t bytes = 0;
+  for (const auto& run : runs) bytes += run->filter_bytes();
+  const bool filtered = std::ranges::none_of(runs, [](const auto& run) { return run->filter_bytes() == 0; });
+  if (!ring_ || !filtered || bytes > *room_for_changes_ || (era + 1) % (1U << kSuccessionBits) == 0) {
+    era = NewEra();
+    return nullptr;
+  }
+  ++era;
+  std::vector<std::string> filters;
+  for (const auto& run : runs) filters.emplace_back(LocalRun::Of(*run).filter());
+  return std::make_unique<Changes>(room_for_changes_, std::move(filters));
+}
+
+uint64_t RowCache::HashOf(std::string_view key, Era era) { return Hash(key, era >> kSuccessionBits); }
 
 RowCache::Bucket& RowCache::BucketOf(uint64_t hash) { return buckets_.get()[(hash >> 32) * bucket_count_ >> 32]; }
 
 uint64_t RowCache::Age(uint64_t cell) const { return head_ - (cell >> kPlaceShift); }
 
-const char* RowCache::RowAt(uint64_t cell) const { return ring_.get() + (cell >> kPlaceShift) % ring_bytes_; }
+char* RowCache::RowAt(uint64_t cell) const { return ring_.get() + (cell >> kPlaceShift) % ring_bytes_; }
 
 void RowCache::FindCells(KeyGroup<Probe>& probes) {
   for (const Probe& probe : probes) PrefetchLine(&BucketOf(probe.hash));
@@ -74,17 +111,23 @@ void RowCache::FindCells(KeyGroup<Probe>& probes) {
 void RowCache::Find(std::span<Sought> group) {
   if (!ring_) return;
   Renew();
+  List();
   KeyGroup<Probe> probes;
   for (Sought& sought : group) {
-    if (sought.era != 0) probes.push_back({&sought, Hash(sought.key, sought.era)});
+    if (sought.era != 0) probes.push_back({&sought, HashOf(sought.key, sought.era)});
   }
   FindCells(probes);
   for (const Probe& probe : probes) {
     if (probe.cell == 0) continue;
-    const char* const at = RowAt(probe.cell);
-    const auto header = LoadRaw<Header>(at);
+    char* const at = RowAt(probe.cell);
+    auto header = LoadRaw<Header>(at);
     const std::string_view key(at + sizeof(Header), header.key_bytes);
-    if (header.era != probe.sought->era || key != probe.sought->key) continue;
+    if (key != probe.sought->key) continue;
+    if (header.era != probe.sought->era) {
+      const Top* top = probe.sought->top;
+      if (++header.era != probe.sought->era || top == nullptr || !top->KeptRow(key)) continue;
+      std::memcpy(at, &header, sizeof(Header));
+    }
     probe.sought->entry = {key, {key.data() + key.size(), header.state_bytes}};
     if (Age(probe.cell) > ring_bytes_ / 8 * 7) old_.push_back(probe);
   }
@@ -119,24 +162,12 @@ void RowCache::Find(Era era, const Query& query, Found& found) {
 void RowCache::Add(Era era, const Query& query, const Found& found) {
   // A row that only had to be older than some version may have been left empty.
   if (!query.newer.empty()) return;
-  if (!ring_) {
-    // Zeroing the buckets of a large cache here would stall the loop. The kernel does it page by page.
-    buckets_.reset(static_cast<Bucket*>(std::calloc(bucket_count_, sizeof(Bucket))));
-    TERCET_CHECK(buckets_ != nullptr);
-    ring_ = std::make_unique_for_overwrite<char[]>(ring_bytes_ + kCacheLineBytes);
+  for (size_t i = 0; i < found.rows.size(); ++i) {
+    if (!found.decided[i]) Add(era, query.keys[i], found.rows[i]);
   }
-  InGroups(found, [&](const KeyGroup<size_t>& keys) {
-    KeyGroup<uint64_t> hashes;
-    for (const size_t key : keys) hashes.push_back(Hash(query.keys[key], era));
-    for (const uint64_t hash : hashes) PrefetchLine(&BucketOf(hash));
-    for (size_t i = 0; i < keys.size(); ++i) {
-      Write(era, hashes[i], query.keys[keys[i]], found.rows[keys[i]]);
-    }
-  });
 }
 
-void RowCache::Write(Era era, uint64_t hash, std::string_view key, const Row& row) {
-  if (key.size() + row.value.size() > kMostRowBytes) return;
+void RowCache::Add(Era era, std::string_view key, const Row& row) {
   // A row without its value is kept as a compressed one, from which a search in memory takes all but the value.
   const Form form = row.value.size() == row.size ? Form::kPlain : Form::kCompressed;
   const State state{.form = row.live ? form : Form::kTombstone,
@@ -145,25 +176,46 @@ void RowCache::Write(Era era, uint64_t hash, std::string_view key, const Row& ro
                     .size = row.size,
                     .expires_at = row.expires_at};
   std::array<char, kMostStateHeadBytes> buffer;
-  const std::string_view head(buffer.data(), PutStateHead(buffer.data(), state));
-  const Header header{era, static_cast<uint16_t>(key.size()), static_cast<uint16_t>(head.size() + row.value.size())};
-  char* at = Allocate(hash, sizeof(Header) + header.key_bytes + header.state_bytes);
+  Write(era, key, {buffer.data(), PutStateHead(buffer.data(), state)}, row.value.view());
+}
+
+void RowCache::Write(Era era, std::string_view key, std::string_view head, std::string_view value) {
+  if (key.size() + head.size() + value.size() > std::clamp(ring_bytes_ / kLeastRows, kUsualMostRowBytes, kMostRowBytes))
+    return;
+  if (!ring_) {
+    // Zeroing the buckets of a large cache here would stall the loop. The kernel does it page by page.
+    buckets_.reset(static_cast<Bucket*>(std::calloc(bucket_count_, sizeof(Bucket))));
+    TERCET_CHECK(buckets_ != nullptr);
+    ring_ = std::make_unique_for_overwrite<char[]>(ring_bytes_ + kCacheLineBytes);
+  }
+  const Header header{era, static_cast<uint16_t>(key.size()), static_cast<uint16_t>(head.size() + value.size())};
+  char* at = Allocate(HashOf(key, era), sizeof(Header) + header.key_bytes + header.state_bytes);
   std::memcpy(at, &header, sizeof(Header));
   at += sizeof(Header);
-  for (const std::string_view part : {key, head, row.value.view()}) at += part.copy(at, part.size());
+  for (const std::string_view part : {key, head, value}) at += part.copy(at, part.size());
 }
 
 char* RowCache::Allocate(uint64_t hash, size_t bytes) {
   if (const uint64_t room = ring_bytes_ - head_ % ring_bytes_; room < bytes) head_ += room;
   char* const at = ring_.get() + head_ % ring_bytes_;
-  // A bucket has one cell at most for each mark.
-  auto& cells = BucketOf(hash).cells;
-  auto* cell = std::ranges::find(cells, MarkOf(hash), MarkOf);
-  if (cell == cells.end()) cell = std::ranges::min_element(cells);
   const size_t more_lines = (reinterpret_cast<uintptr_t>(at) % kCacheLineBytes + bytes - 1) / kCacheLineBytes;
-  *cell = head_ << kPlaceShift | std::min(more_lines, kMostLines - 1) << kMarkBits | MarkOf(hash);
+  if (unlisted_.size() == kKeysAtOnce) List();
+  unlisted_.push_back(
+      {nullptr, hash, head_ << kPlaceShift | std::min(more_lines, kMostLines - 1) << kMarkBits | MarkOf(hash)});
+  PrefetchLine(&BucketOf(hash));
+  PrefetchAhead(at + bytes, bytes);
   head_ += bytes;
   return at;
+}
+
+void RowCache::List() {
+  for (const Probe& row : unlisted_) {
+    // A bucket has one cell at most for each mark.
+    auto& cells = BucketOf(row.hash).cells;
+    auto* cell = std::ranges::find(cells, MarkOf(row.hash), MarkOf);
+    *(cell != cells.end() ? cell : std::ranges::min_element(cells)) = row.cell;
+  }
+  unlisted_.clear();
 }
 
 }  // namespace tercet

@@ -66,7 +66,7 @@ using EncodedTypes = std::tuple<
     AskReady, AskErased,
     LogFrame, Seal, FetchRecords, AskStanding, AskReached, AskSuccessors, CallRoll, TellMarks,
     deep::Publish, deep::HolderState, deep::Offer, deep::Stage, deep::Staged, deep::Install, deep::AskRelease,
-    deep::ListFiles, deep::FetchChunk, deep::DoubtFile, deep::DeepQueries, VerifyFiles,
+    deep::ListFiles, deep::FetchChunk, deep::DoubtFile, deep::DeepQueries, deep::DeepKeys, VerifyFiles,
     scan::ReadShard, scan::RelayRead, scan::Locate, scan::Survey, scan::Cut, scan::Pin, scan::Check, scan::Vouch,
     scan::Fetch, scan::Release,
     ReadForOwner, LendCeiling, ShortenLog, AskRoom, RecallManifest, RelayRecall, RelayListing, LogTime,
@@ -76,6 +76,7 @@ using EncodedTypes = std::tuple<
     restore::AskChart, restore::Inspect, restore::Begin, restore::Load, restore::Shift, restore::Apply, restore::AskFences,
     // Between a gateway and a node.
     resp::link::Greeting, resp::link::Welcome, resp::link::Hail, resp::link::Sightings, resp::link::KnownGateways::Saved, Settled, resp::SlotTable,
+    resp::SlotTableStep,
     // Between a gateway's old and new process.
     cli::Offer, cli::Passenger, cli::SiblingNote>;
 // clang-format on
