@@ -8,6 +8,8 @@ namespace tercet::gateway {
 namespace {
 
 constexpr Duration kShunned = 1s;
+// A node that gathers a scan keeps two links to every owner. So all gateways ask the nodes of the same few shards.
+constexpr uint64_t kGatherers = 4;
 constexpr uint8_t kBackupFlags = link::kFromBackup | link::kLocal;
 
 }  // namespace
@@ -29,7 +31,14 @@ Router::Route Router::Choose(const PendingRequest& pending, Link* busy) {
   const bool anywhere = pending.slot == link::kNoSlot && !(pending.question && pending.question->shard);
   if (anywhere && busy != nullptr)
     return {busy->ready() ? busy : nullptr, static_cast<uint8_t>(pending.flags & ~link::kLocal)};
-  const ShardId shard = anywhere ? static_cast<ShardId>(context_.runtime.Random() % count) : ShardOf(pending);
+  if (!anywhere) return ToShard(pending, ShardOf(pending));
+  const uint64_t gatherer = context_.runtime.Random() % kGatherers;
+  const Route route = ToShard(pending, static_cast<ShardId>((gatherer * count / kGatherers + gatherer) % count));
+  if (route.link != nullptr || (route.awaited != nullptr && route.awaited->promising())) return route;
+  return ToShard(pending, static_cast<ShardId>(context_.runtime.Random() % count));
+}
+
+Router::Route Router::ToShard(const PendingRequest& pending, ShardId shard) {
   if ((pending.flags & link::kFromBackup) != 0) {
     if (const std::optional<Route> route = ToBackup(pending, shard)) return *route;
     if (client_.backups_only()) return {};

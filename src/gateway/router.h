@@ -54,6 +54,7 @@ class Router {
   Route To(NodeId node, uint8_t flags, uint64_t mark = 0);
   std::optional<Route> ToBackup(const PendingRequest& pending, ShardId shard);
   ShardId ShardOf(const PendingRequest& pending) const;
+  Route ToShard(const PendingRequest& pending, ShardId shard);
 
   Context& context_;
   const SessionId session_;

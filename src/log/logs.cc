@@ -33,7 +33,7 @@ Logs::Logs(Runtime& runtime, const Settings& settings, Peers& peers, const Clust
       receiver_(context_, sequencer_, [this](ShardId shard) -> ShardLog& { return Of(shard); }),
       gossip_(context_, [this] { return Joined(); }),
       roll_call_(
-          peers, context_.epochs_stamp, [this](const Process& owner) { return RollOf(owner); },
+          runtime, peers, context_.epochs_stamp, [this](const Process& owner) { return RollOf(owner); },
           [this] { return MembersLed(); }),
       successor_probe_(context_,
                        [this](NodeId from, const ShardEpoch& successor) {

@@ -69,6 +69,27 @@ TEST_F(EpochChange, ARollCallReachesMembersThatNoControllerHasRecorded) {
   EXPECT_EQ(confirmed, true);
 }
 
+TEST_F(EpochChange, ARollCallAsksOneMemberOfAnEpochAndTheOtherIfThatIsSilent) {
+  const Placement first = Change("abc", {});
+  const auto asked_to_confirm = [&] {
+    const uint64_t before = world.counter("log.roll_called");
+    bool confirmed = false;
+    node('a').logs.Confirm({{0, first.epoch}}, 1s, [&](const Result<>& result) { confirmed = result.has_value(); });
+    world.RunFor(20ms);
+    EXPECT_TRUE(confirmed);
+    return world.counter("log.roll_called") - before;
+  };
+  EXPECT_EQ(asked_to_confirm(), 2);
+  EXPECT_EQ(asked_to_confirm(), 1);
+  uint64_t asked = 0;
+  for (const char member : {'b', 'c'}) {
+    host(member).Pause(true);
+    asked += asked_to_confirm();
+    host(member).Pause(false);
+  }
+  EXPECT_EQ(asked, 3);
+}
+
 TEST_F(EpochChange, AnUnsealedMemberAloneCannotKeepTheOldEpochAlive) {
   const Placement first = Change("abc", {});
   world.Isolate(host('c'));

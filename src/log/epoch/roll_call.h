@@ -22,15 +22,16 @@ struct CallRoll {
   uint64_t stamp = 0;  // Of the reply that the asker remembers.
 };
 
-// Confirms many epochs at once, as Leader::Confirm does one. It takes one small message to each other member node,
-// however many shards the two share.
+// Confirms many epochs at once, as Leader::Confirm does one. It takes one small message to a member node, however many
+// shards the two share. It first asks a few whose last rolls had all the epochs between them, and the others only if
+// those are slow or have changed.
 class RollCall {
  public:
   using Roll = std::vector<ShardEpoch>;
 
   // `stamp` is as in the reply, and `roll_of` lists the epochs of an owner. `led` gives the other members of the
   // epochs that this node leads, which may be later than its map's.
-  RollCall(Peers& peers, const uint64_t& stamp, Function<Roll(const Process&)> roll_of,
+  RollCall(Runtime& runtime, Peers& peers, const uint64_t& stamp, Function<Roll(const Process&)> roll_of,
            Function<std::set<NodeId>()> led);
 
   // Succeeds once, for each of `epochs`, another member has said after this call that it stands. They are of distinct
@@ -45,7 +46,12 @@ class RollCall {
   struct Call;
 
   void FindMembers();
+  // Empty unless they cover all that the call wants.
+  std::vector<NodeId> FewThatCover(const Call& call) const;
+  void Ask(const std::shared_ptr<Call>& call, NodeId node);
+  void AskTheRest(const std::shared_ptr<Call>& call);
 
+  Runtime& runtime_;
   Peers& peers_;
   const uint64_t& stamp_;
   Function<std::set<NodeId>()> led_;
