@@ -60,6 +60,10 @@ class FakeOwner : public ScanHost {
   }
 
   void Pin(ShardId shard, LogIndex, Query query, SnapshotCallback done) override {
+    if (runtime.Now() < replays_until) {
+      return runtime.After(replays_until - runtime.Now(),
+                           [=, this, done = std::move(done)]() mutable { Pin(shard, 0, query, std::move(done)); });
+    }
     if (!query.range) return done(nullptr);
     if (auto hook = std::exchange(before_pin, nullptr)) hook();
     if (!shards.contains(shard)) return done(Fail(Code::kMoved, "not here"));
@@ -95,6 +99,7 @@ class FakeOwner : public ScanHost {
   std::map<ShardId, Shard> shards;
   Task before_pin;
   Task before_confirm;
+  Instant replays_until;
   size_t surveyed_keys = 0;
   Duration held_for{};
   bool takes_steps = true;  // Otherwise its snapshots give all their rows at once.

@@ -245,6 +245,21 @@ TEST(Scan, WritesBeyondThePageDoNotWait) {
   EXPECT_EQ(cluster.world.counter("scan.commit_put_off"), 0U);
 }
 
+TEST(Scan, HoldsNoWritesWhileAnOwnerReplaysAndNoBackupCanBeRead) {
+  Cluster cluster(1, 1);
+  const Wave wave(cluster);
+  cluster.List();
+  const uint64_t put_off = cluster.world.counter("scan.commit_put_off");
+  cluster.owners[0].replays_until = cluster.world.Now() + 1100ms;
+  std::optional<Result<Answer>> answer;
+  cluster.owners[1].coordinator.Gather(kEverything, [&answer](Result<Answer> result) { answer = std::move(result); });
+  cluster.world.RunFor(1s);
+  EXPECT_FALSE(answer);
+  EXPECT_EQ(cluster.world.counter("scan.commit_put_off"), put_off);
+  cluster.world.RunFor(200ms);
+  EXPECT_TRUE(Wave::MomentOf(answer.value().value()));
+}
+
 TEST(Scan, WidensWhenSurveyedKeysAreDeleted) {
   Cluster cluster(1, 1);
   Model model = Load(cluster, 100, 1);

@@ -226,21 +226,19 @@ TEST_F(Owner, AWriteInACutIsShownToNobodyUntilTheCutEnds) {
   EXPECT_TRUE(EveryAnswerRight(cluster));
 }
 
-TEST_F(Owner, AScanHoldsNoWritesWhileANewOneReplays) {
+TEST_F(Owner, AScanReadsOnABackupWhileANewOneReplays) {
   world.RunFor(10ms);
   cluster.host(standby).StallPool(Pool::kRead, true);
   cluster.host(owner).Kill();
   ASSERT_TRUE(AwaitNewOwner());
   Client reader(cluster, check::Source::kBackup);
-  const auto scan = Begin(reader, Prefix("k"), "backup-1");
-  for (int i = 0; i < 1000; ++i, world.RunFor(1ms))
-    client.Submit(
-        Set("k", std::to_string(i)), [](const check::Operation&) {}, standby);
-  EXPECT_FALSE(scan->has_value());
-  EXPECT_EQ(world.counter("scan.commit_put_off"), 0);
-  cluster.host(standby).StallPool(Pool::kRead, false);
-  world.RunFor(2s);
-  EXPECT_EQ(scan->value().error, "");
+  for (const std::string value : {"1", "2", "3"}) {
+    ASSERT_EQ(client.Run(Set("k", value), standby).error, "");
+    EXPECT_EQ(client.Run(Prefix("k"), standby).found, Values{value});
+    EXPECT_EQ(reader.Run(Prefix("k"), "backup-1").found, Values{value});
+  }
+  EXPECT_GE(world.counter("scan.replay_spared"), 3);
+  EXPECT_EQ(world.counter("scan.hold_expired"), 0);
 }
 
 // Its only sign is that the other members no longer answer for its epoch.
