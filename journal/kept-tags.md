@@ -24,6 +24,8 @@ Keeping it whenever the epoch's number rose by one was shorter, and misses the f
 
 ## Freeing
 
+The set and its sweep have since [changed](tag-lists.md).
+
 | Option | |
 |---|---|
 | A sorted set for each shard | Freed at once. But each scan searches every set: by arithmetic 0.1 ms twice on each owner of 114 shards, against microseconds |

@@ -1,0 +1,48 @@
+# Lists of tags in the files, and a smaller directory
+
+Area: scans. Kind: decision. State: current.
+
+## The problem
+
+A new owner learnt a shard's tags by having a holder read all its keys, and searched the shard whole until then. A tag took
+91 bytes of the directory, so the default had room for 1.4 million on each node.
+
+## In the files
+
+From version 5, a table that a holder writes has a sorted, prefix-coded list of its stems (`store/stem_list.h`). The query
+that lists a shard is the same as before, and the holder answers it from the lists.
+
+| Question | Choice |
+|---|---|
+| Where | Inside the table, named by its root. So copies, checks, the archive and restores carry it with no change, and a purge's merge writes it anew. A file of its own, or a place in the manifest, would have touched all of those. |
+| Which runs | Only merged ones. In a hand-off nearly every key has its own tag, so by arithmetic a list would add 7 bytes to each write and save no reading. |
+| Block size | 16 KiB, across partitions. One block for each partition would be 80 tags for each read. |
+
+Two traps showed in the design, and `StemList.ShowsEveryLiveKeysStemInAnyRangeBesideRunsThatHaveNone` aims at both.
+An entry can equal a key that a newer run deletes, so no run may hide another here. And a range can begin among a tag's keys,
+after that tag's entry, as it does behind a dead range. So each walk begins at a real key.
+
+## In memory
+
+| Option | Verdict |
+|---|---|
+| A list for each shard, as planned | It leaves with the shard. But each scan would search all 1,024 twice: by arithmetic over 1 ms, which is most of what a scan costs. |
+| **One B-tree with prefix-coded leaves** | Chosen. An entry has its listing's number, so a shard that leaves is out of every search and of the budget at once. A sweep frees the memory once an eighth can go. |
+| Only that tree, searched by each write | It would meet the goal of 10 bytes, at over twenty times the cost for a write. |
+| **And a 64-bit hash of each tag, while there is room** | Chosen. The other half of a 128-bit hash gives its place, so a mistake needs a match among the few cells that are probed. |
+
+A local trial of the structures alone, with 2.2 million tags, as one of nine owners of 20 million has. The machine was very busy.
+
+| | Before | After |
+|---|---|---|
+| Bytes for a tag | 91 | 8.3, and 10.8 for its hash |
+| Adding a listed tag to the sorted set, ns | 1,296 | 736 |
+| A write's look-up, three runs, ns | 49, 51, 53 | 45, 51, 38 |
+| The same if its hash is not kept, ns | | 1,175 |
+
+So a write costs what it did, and the goal of 10 bytes holds only without the hashes. They give way when the stems need the
+room, and then writes to those shards pay the search. With 128 MiB that begins at about 6 million tags on one owner.
+The directory was not profiled under the rollout mix.
+
+A set of hashes can't grow, since the halves that gave the places are gone. A full one is replaced by an empty one of twice
+the size, and writes fill it again.
