@@ -39,6 +39,8 @@ With heirs the model has no error in 40 million states, or in 35 million on back
 Two of these rules looked needless at first. A deposed owner can commit a held record after the check, though its heir
 showed that record to clients before it. And an heir that begins to serve after the check may have been replaced before it.
 
+A scan waits up to 4 s for an heir. The first limit was 1 s, and refused scans in an orderly stop with disks that took 100 ms.
+
 ## Who answers for a shard
 
 The first design settled that in `Locate`. But a survey can lie between locating and cutting, and any heir that began to

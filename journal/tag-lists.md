@@ -16,6 +16,7 @@ that lists a shard is the same as before, and the holder answers it from the lis
 |---|---|
 | Where | Inside the table, named by its root. So copies, checks, the archive and restores carry it with no change, and a purge's merge writes it anew. A file of its own, or a place in the manifest, would have touched all of those. |
 | Which runs | Only merged ones. In a hand-off nearly every key has its own tag, so by arithmetic a list would add 7 bytes to each write and save no reading. |
+| Compression | As for data. Uncompressed, the list made a table of 100-byte values with a tag each 5% larger, which failed a test of freed space. |
 | Block size | 16 KiB, across partitions. One block for each partition would be 80 tags for each read. |
 
 Two traps showed in the design, and `StemList.ShowsEveryLiveKeysStemInAnyRangeBesideRunsThatHaveNone` aims at both.

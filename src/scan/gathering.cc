@@ -429,7 +429,9 @@ void Gathering::AskCheckAndFetch() {
 
 void Gathering::AskVouch() {
   if (ended_.empty()) return OnCheckedOrFetched();
-  if (shared_.runtime.Now() - checked_at_ >= kLongestChange) return Retry(ChangingHands(ended_[0].shard).value());
+  if (shared_.runtime.Now() - checked_at_ >= kLongestChange)
+    return Retry(
+        {Code::kUnavailable, fmt::format("shard {} is changing hands, and no new owner serves it", ended_[0].shard)});
   heirs_.clear();
   for (const ShardEpoch& ended : ended_) {
     const Result<NodeId> owner = OwnerOf(shared_.map, ended.shard);

@@ -19,7 +19,7 @@ inline constexpr size_t kMostTags = 256;
 inline constexpr Duration kLongestHold = 80ms;
 // A scan waits this long for the epoch that follows one that it has cut. A shard that has been sealed for longer is
 // not cut, so that scans which can't end hold up no writes.
-inline constexpr Duration kLongestChange = 1s;
+inline constexpr Duration kLongestChange = 4s;
 
 inline Duration KeptFor(Duration wish) { return std::clamp<Duration>(wish, 0s, 30s); }
 

@@ -53,8 +53,10 @@ class StemCursor {
  private:
   static std::optional<FramePlace> ListBlockOf(std::string_view root_value) {
     FramePlace place;
-    const bool named = TakeExtent(root_value, place) && TakeExtent(root_value, place) && TakeExtent(root_value, place);
-    return named ? std::optional(place) : std::nullopt;
+    for (int extent = 0; extent < 3; ++extent) {
+      if (!TakeExtent(root_value, place)) return std::nullopt;
+    }
+    return place;
   }
 
   const Table& table_;

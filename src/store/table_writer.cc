@@ -55,7 +55,10 @@ void TableWriter::EndPartition(bool last) {
   FramePlace stems;
   // Every release passes over a filter that it does not look for.
   if (stems_ && !stems_->block().empty() && (last || stems_->block().size() >= kBlocksOfStems * options_.block_bytes)) {
-    stems = Emit(BlockKind::kFilter, stems_->block().Finish());
+    stems.offset = out_.size();
+    AppendFrame(out_.pending(), out_.file()->id(), stems.offset, BlockKind::kFilter, stems_->block().Finish(),
+                options_.compress);
+    stems.bytes = out_.size() - stems.offset;
     stems_->block().Clear();
   }
   BuildFilter(hashes_, filter_);

@@ -250,7 +250,7 @@ TEST(Scan, HoldsNoWritesWhileAnOwnerReplaysAndNoBackupCanBeRead) {
   const Wave wave(cluster);
   cluster.List();
   const uint64_t put_off = cluster.world.counter("scan.commit_put_off");
-  cluster.owners[0].replays_until = cluster.world.Now() + 1100ms;
+  cluster.owners[0].replays_until = cluster.owners[0].runtime.Now() + 1100ms;
   std::optional<Result<Answer>> answer;
   cluster.owners[1].coordinator.Gather(kEverything, [&answer](Result<Answer> result) { answer = std::move(result); });
   cluster.world.RunFor(1s);
