@@ -141,6 +141,9 @@ Result<> TableCursor::Descend(size_t level, Place place) {
     const auto kind = static_cast<BlockKind>(level + 1);
     const size_t ahead = kind == BlockKind::kData ? kCursorReadAhead : 0;
     if (auto opened = OpenLevel(level + 1, table_.Block(child, kind, allowance_, ahead)); !opened) return opened;
+    // A cursor goes on to read much of the block, and each line would be a wait of its own.
+    if (const Bytes& block = levels_[level + 1].block; kind == BlockKind::kData)
+      PrefetchBytes(block.data(), std::min(block.size(), kCursorReadAhead));
     // A parent holds its child's last key, so the child must have the place.
     BlockCursor& cursor = levels_[level + 1].cursor;
     if (!place(cursor) || !cursor.valid()) return Malformed();

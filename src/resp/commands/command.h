@@ -27,7 +27,7 @@ struct Request;  // See keyless.h.
 // clang-format off
 enum class Verb : uint8_t {
   kOther,
-  kSet, kSetEx, kPsetEx, kMset, kGet,
+  kSet, kSetEx, kPsetEx, kMset, kGet, kMget,
   kPrefix, kRange, kScan, kDbsize, kScanFrom, kCountFrom, kExportFrom,
   kMulti, kExec, kDiscard, kWatch, kUnwatch,
   kAuth, kHello, kQuit, kReset, kAsking, kInfo,
