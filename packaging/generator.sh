@@ -8,7 +8,7 @@ units=$(dirname "$(dirname "$(realpath "$0")")")/system
 [ -r "$settings" ] || exit 0
 
 # The nodes read the same line, and say what is wrong with it. This takes only what they would.
-listed=$(sed -n 's/#.*//; s/^[[:space:]]*machine[_-]nodes[[:space:]]*=//p' "$settings" | tr -d "[:space:]\"'")
+listed=$(tr -d "[][:blank:]\r\"'" <"$settings" | sed -n 's/#.*//; s/^machine[_-]nodes=//p')
 mkdir -p "$wants"
 for first in write=6380 merge=6480 backup=6580; do
   role=${first%=*}

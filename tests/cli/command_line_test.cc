@@ -86,6 +86,7 @@ TEST_F(CommandLineTest, AMistakeIsNamed) {
   EXPECT_THAT(Run({"serve", "--data-dir=d", "--control", "a"}), HasSubstr("--control: 'a' is not HOST:PORT"));
   EXPECT_THAT(Run({"serve"}, "\ndata_dri = 'x'"), HasSubstr("line 2: 'data_dri' is not a flag; did you mean"));
   EXPECT_THAT(Run({"serve"}, "top_bytes = '1MiB'"), HasSubstr("settings go under [settings]"));
+  EXPECT_THAT(Run({"serve"}, "[settings]\ndata_dir = 'd'"), HasSubstr("line 2: 'data_dir' is a flag; move it above"));
   EXPECT_THAT(Run({"serve"}, "[settings]\ntop_bytes = 1MiB"), HasSubstr("go in quotes"));
   EXPECT_THAT(Run({"serve"}, "data_dir = ['a', 'b']"), HasSubstr("takes one value"));
 }

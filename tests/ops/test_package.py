@@ -85,6 +85,7 @@ def test_one_line_of_the_settings_starts_several_nodes(prefix, tmp_path):
         f"tercet-{role}@{port}.service": f"tercet-{role}@.service"
         for role, port in [("write", 6380), ("write", 6381), ("write", 6382), ("merge", 6480), ("backup", 6580)]}
     assert list(wanted("machine-nodes='write=0, backup = 1'  # write=2\r\n")) == ["tercet-backup@6580.service"]
+    assert list(wanted('"machine_nodes" = ["merge=1"]\n')) == ["tercet-merge@6480.service"]
 
 
 @pytest.mark.parametrize("role", ["write", "merge", "backup", "control"])

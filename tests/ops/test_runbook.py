@@ -40,7 +40,7 @@ def deploy(machines, package, edit=lambda script: script, settings=""):
         shutil.copy(desk / "admin.key", machine.home)
         machine.remember(f"ip={machine.address}\n{helpers}")
         machine.run(etcd.replace("ip=10.0.0.1\n", "") + install)
-        machine.run(f"sed -i 's/^shards = .*/shards = 8/; {settings}' /etc/tercet/tercet.toml\n{start}")
+        machine.run(f"sed -i '{settings}' /etc/tercet/tercet.toml\n{start}")
     wait_until(lambda: machines[0].run("t status", check=False).count(" up ") == 9, what="every node")
 
 

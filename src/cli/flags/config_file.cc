@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <sstream>
 
+#include "base/settings_table.h"
 #include "base/spelling.h"
 #include "cli/flags/suggest.h"
 #include "posix/whole_file.h"
@@ -21,6 +22,12 @@ std::optional<std::string> WordOf(const toml::node& node) {
   return std::nullopt;
 }
 
+std::string FlagOf(const toml::key& key) {
+  std::string flag = fmt::format("--{}", key.str());
+  std::ranges::replace(flag, '_', '-');
+  return flag;
+}
+
 Result<FlagWords> FlagsOf(const toml::table& table, const std::vector<std::string>& known_flags) {
   FlagWords flags;
   std::optional<std::string> bad_key;
@@ -31,11 +38,17 @@ Result<FlagWords> FlagsOf(const toml::table& table, const std::vector<std::strin
   };
   for (const auto& [key, node] : table) {
     if (key == "settings" && node.is_table()) {
-      for (const auto& [name, value] : *node.as_table()) add(kSetFlag, name, fmt::format("{}=", name.str()), value);
+      for (const auto& [name, value] : *node.as_table()) {
+        // A line that is added at the end of the file lands in this table.
+        if (FindSetting(name.str()) == nullptr && std::ranges::count(known_flags, FlagOf(name)) > 0) {
+          return Fail(Code::kInvalid, fmt::format("line {}: '{}' is a flag; move it above [settings]",
+                                                  name.source().begin.line, name.str()));
+        }
+        add(kSetFlag, name, fmt::format("{}=", name.str()), value);
+      }
       continue;
     }
-    std::string flag = fmt::format("--{}", key.str());
-    std::ranges::replace(flag, '_', '-');
+    const std::string flag = FlagOf(key);
     if (std::ranges::find(known_flags, flag) == known_flags.end()) {
       const std::string hint = Suggest(flag, known_flags);
       return Fail(Code::kInvalid, fmt::format("line {}: '{}' is not a flag{}", key.source().begin.line, key.str(),

@@ -69,7 +69,7 @@ void FindSpills(const std::vector<NodeRow>& rows, Sizing& sizing) {
                                       sizing.tops_spill_on.front(),
                                       sizing.tops_spill_on.size() > 1 ? " and others" : "",
                                       hand_offs_lag ? "Hand-offs are behind, so more memory would not end that."
-                                                    : "Raise --memory, or memtable_bytes."));
+                                                    : "Raise --memory, or memtable_bytes if it is set."));
 }
 
 }  // namespace
