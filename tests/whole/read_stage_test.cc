@@ -36,6 +36,7 @@ class ReadsAcrossShards : public Script {
 
   void FillDeepLevels() {
     std::vector<Command> writes;
+    writes.reserve(kKeys);
     for (int i = 0; i < kKeys; ++i) writes.push_back({"SET", Key(i), Value(i)});
     ASSERT_EQ(Send(writes), std::vector<std::string>(kKeys, "OK"));
     HandOver();
@@ -148,6 +149,7 @@ TEST_F(ReadsAcrossShards, AMeterWithALargeValueIsOnlyPartlyBundled) {
   HandOver();
   const probe::Reply reply = client.Call("write-1", {"PREFIX", "{k}"});
   std::vector<std::string> texts;
+  texts.reserve(reply.items.size());
   for (const probe::Reply& item : reply.items) texts.push_back(item.text);
   EXPECT_EQ(texts, (std::vector<std::string>{"{k}a", "1", "{k}b", large, "{k}c", "2"}));
 }
