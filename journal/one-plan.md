@@ -68,6 +68,21 @@ A [patch](patches/failover-trace.patch) logs each step on one clock. These are s
 We looked for a fixed wait to remove after a kill, and found none. The largest part is the first write to etcd. So nothing was changed, and the 325 ms that was measured at 544,000 writes a second has not been traced.
 A freeze takes about 730 ms, of which 600 are `suspect_after` and a probe. In that trial clients then waited for seconds more, though every heir was committing. The load average had just risen by half, and we did not trace it.
 
+With 256 shards and 30,000 writes a second, at a load average of about 40, once each:
+
+| Event | Epochs for shards | Worst second's write p99, ms (calm) | Longest pause, ms |
+|---|---|---|---|
+| Join | 45 for 26 | 14 (9) | 23 |
+| Drain | 58 for 29 | 13 (8) | 24 |
+| Freeze | 65 | 606 (14) | 631 |
+
+At a load average of 200 the same join had a worst second of 137 ms, and the drain of several seconds. Seconds before either event reached 483 and 926 ms, so those runs say little.
+
+## A merge node that joins a cluster in debt
+
+A pipelining client was once seen to fall to ten writes a second just after such a join. In the simulator, with a debt limit of 4 MiB and a merge node whose uplink carries 150 kB/s, a client that had 4,800 writes a second got none for 3 s, from 6 s after the join. It had such a second before the join too.
+The cause was not traced. By reading, `Admission` forgets its drain rate whenever debt falls under 40% of the limit, which a join brings about. If debt then passes 70% before a log is trimmed, it allows only the room that is left in 600 s.
+
 ## Links
 
 In the simulator, 385 nodes on as many machines had 10 peers each in placement, and 230 links each after 40 idle seconds. Each node asks all machines for the time in turn, and an idle link stayed for a minute or more.
