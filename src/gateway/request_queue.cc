@@ -10,6 +10,7 @@ namespace {
 using State = PendingRequest::State;
 
 constexpr uint64_t kLeastWindow = resp::kMaxCommandsInFlight / 8;
+constexpr uint64_t kFewReplies = 8;
 constexpr size_t kOrderOverhead = 2 * sizeof(PendingRequest);
 
 const Bytes kNoText;
@@ -189,7 +190,8 @@ void RequestQueue::Land(Lane& lane, PendingRequest& pending) {
 }
 
 void RequestQueue::Land(PendingRequest& pending) {
-  --context_.under_way;
+  context_.writes_under_way -= pending.writes() ? 1 : 0;
+  context_.lone_requests -= pending.lone ? 1 : 0;
   if (pending.sort == PendingRequest::Sort::kScan) {
     --scans_under_way_;
     scan_landed_at_ = context_.now;
@@ -198,12 +200,12 @@ void RequestQueue::Land(PendingRequest& pending) {
   pending.state = State::kHeld;
 }
 
-void RequestQueue::Wake(bool in_stream) {
-  in_stream ? context_.switchboard.WakeSoon(session_) : context_.switchboard.Wake(session_);
+void RequestQueue::Wake(bool can_wait) {
+  can_wait ? context_.switchboard.WakeSoon(session_) : context_.switchboard.Wake(session_);
 }
 
-void RequestQueue::Settle(Slot slot, Lane& lane, bool in_stream) {
-  Wake(in_stream);
+void RequestQueue::Settle(Slot slot, Lane& lane, bool can_wait) {
+  Wake(can_wait);
   lane.first = Unfinished(lane.first);
   if (lane.first == kNone) {
     if (lane.troubled) troubles_.erase(slot);
@@ -260,7 +262,8 @@ bool RequestQueue::AdvanceLane(Slot slot, Lane& lane) {
 
 void RequestQueue::Send(uint64_t sequence, const Router::Route& route, bool leads) {
   PendingRequest& pending = At(sequence);
-  const bool in_stream = InStream(pending);
+  pending.awaited = !CanWait(pending);
+  pending.lone = !room_.awaits_any();
   pending.state = State::kSent;
   pending.link = route.link;
   pending.sent = context_.now;
@@ -272,7 +275,8 @@ void RequestQueue::Send(uint64_t sequence, const Router::Route& route, bool lead
   if (!pending.in_doubt) pending.first_sent = {route.mark, route.link->node_time()};
   const link::FirstSent first_sent{pending.first_sent.epoch, pending.first_sent.time};
   room_.Reserve(pending.room);
-  ++context_.under_way;
+  context_.writes_under_way += pending.writes() ? 1 : 0;
+  context_.lone_requests += pending.lone ? 1 : 0;
   if (pending.sort == PendingRequest::Sort::kScan) ++scans_under_way_;
   // A read's reply can still be dropped when it comes, so a lone one need not guess its size.
   route.link->Send({.kind = link::Kind::kRequest,
@@ -283,7 +287,8 @@ void RequestQueue::Send(uint64_t sequence, const Router::Route& route, bool lead
                     .slot = pending.slot,
                     .mark = route.mark,
                     .number = pending.number},
-                   pending.withheld ? kNoText : pending.text, pending.in_doubt ? RawBytes(first_sent) : "", in_stream);
+                   pending.withheld ? kNoText : pending.text, pending.in_doubt ? RawBytes(first_sent) : "",
+                   UrgencyOf(pending), pending.awaited);
 }
 
 // A link's replies come in the order of the commands, and what they need has left the cache meanwhile.
@@ -302,7 +307,10 @@ void RequestQueue::PrefetchAfter(uint64_t sequence) {
 void RequestQueue::TakeReply(PendingRequest& pending, std::string_view body, const Bytes& input) {
   room_.Observe(pending.sort, body.size());
   if (pending.sort == PendingRequest::Sort::kScan) scan_served_at_ = context_.now;
-  Finish(pending, body.empty() ? Bytes() : Keep(body, input));
+  if (body.empty()) return Finish(pending, {});
+  // The unused part of a slab is not charged, and thousands of busy clients would each have one.
+  const bool exact = context_.has_large_pool() && body.size() < resp::kSmallBytes;
+  Finish(pending, exact ? Bytes::Copy(body) : Keep(body, input));
 }
 
 bool RequestQueue::OnReply(Link& link, const link::Header& header, std::string_view body, const Bytes& input) {
@@ -311,14 +319,14 @@ bool RequestQueue::OnReply(Link& link, const link::Header& header, std::string_v
   PendingRequest& pending = At(sequence);
   PrefetchAfter(sequence);
   if (pending.link != &link) return false;
-  link.OnAnswered(pending.sent);
+  link.OnAnswered(pending.sent, pending.awaited);
   const bool refused = header.kind == link::Kind::kRefusal || (pending.writes() && TakesNoWrites(header.code));
   if (sequence >= laned_) {
     if (header.kind == link::Kind::kReply && !refused && context_.ReplyFits(body.size()) &&
         router_.Accepts(pending, header)) {
       Land(pending);
       TakeReply(pending, body, input);
-      Wake(InStream(pending));
+      Wake(CanWait(pending) && !link.read_in_rounds());
       return true;
     }
     PutInLanes(tail_);
@@ -350,7 +358,7 @@ bool RequestQueue::OnReply(Link& link, const link::Header& header, std::string_v
     }
     TakeReply(pending, body, input);
   }
-  Settle(pending.slot, lane, InStream(pending));
+  Settle(pending.slot, lane, CanWait(pending) && !link.read_in_rounds());
   return true;
 }
 
@@ -373,7 +381,12 @@ void RequestQueue::FitWindow() {
 
 void RequestQueue::Advance(Stream* output, bool news) {
   if (!troubles_.empty()) Retry(news);
-  Deliver(output);
+  if (output != nullptr && AwaitsRestOfRound()) {
+    context_.switchboard.LookAgain(session_);
+  } else {
+    few_replies_since_.reset();
+    Deliver(output);
+  }
   written_.OnAnswered(head_);
   ReleaseRequest(texts_.Release(head_));
   const bool shrunk = ring_.ShrinkIfCrowded(head_, tail_);
@@ -382,6 +395,19 @@ void RequestQueue::Advance(Stream* output, bool news) {
   FitWindow();
   room_.NoteUnsent(output != nullptr ? output->queued_bytes() : 0);
   if (!cramped_.empty()) Uncramp();
+}
+
+bool RequestQueue::AwaitsRestOfRound() {
+  if (!context_.streaming || !patient_ || tail_ - head_ < 2 * kFewReplies) return false;
+  uint64_t next = head_;
+  while (next < head_ + kFewReplies && At(next).state == State::kDone) ++next;
+  const PendingRequest& awaited = At(next);
+  if (next == head_ || awaited.state != State::kSent || !awaited.writes() || next == head_ + kFewReplies ||
+      awaited.sent - At(head_).sent >= kRoundGap) {
+    return false;
+  }
+  if (!few_replies_since_) few_replies_since_ = context_.now;
+  return context_.now - *few_replies_since_ < kFlushBeat;
 }
 
 void RequestQueue::Deliver(Stream* output) {

@@ -46,6 +46,7 @@ class Router {
 
   // The slots on which a write has got -UNCERTAIN. Only the owner's next answer tells that it can't land later.
   std::set<Slot>& doubts() { return doubts_; }
+  const std::set<Slot>& doubts() const { return doubts_; }
   // Whether each of those has an owner with a link that is ready, which has then ended any that was given up.
   bool ReachesDoubts();
 
@@ -53,6 +54,7 @@ class Router {
   Route To(NodeId node, uint8_t flags, uint64_t mark = 0);
   std::optional<Route> ToBackup(const PendingRequest& pending, ShardId shard);
   ShardId ShardOf(const PendingRequest& pending) const;
+  Route ToShard(const PendingRequest& pending, ShardId shard);
 
   Context& context_;
   const SessionId session_;

@@ -74,9 +74,11 @@ class Connection::Handle final : public Stream {
   }
   Address remote() const override { return self_->remote_; }
   Address local() const override {
+    if (!self_->socket_) return {};
+    if (self_->local_) return *self_->local_;
     Endpoint own;
-    const bool known = getsockname(self_->socket_.get(), own.raw(), &own.size) == 0;
-    return known && own.family() != AF_UNIX ? ToAddress(own) : Address();
+    if (getsockname(self_->socket_.get(), own.raw(), &own.size) != 0) return {};
+    return self_->local_.emplace(own.family() != AF_UNIX ? ToAddress(own) : Address());
   }
   void Trust() override { self_->strangers_ = nullptr; }
 
@@ -120,6 +122,8 @@ bool Connection::IsPlain(const Stream& stream) {
   return transport != nullptr && typeid(*transport) == typeid(Transport);
 }
 
+bool Connection::CanLoosen(const Stream& stream) { return IsPlain(stream) && !Handle::Of(stream).send_error_; }
+
 bool Connection::HasInput(const Stream& stream) {
   const Connection& self = Handle::Of(stream);
   int in_kernel = 0;
@@ -135,7 +139,7 @@ void Connection::BeforeFailure(const Stream& stream, Task task) {
 
 std::optional<LooseSocket> Connection::Loosen(std::unique_ptr<Stream> stream) {
   Connection& self = Handle::Of(*stream);
-  if (!IsPlain(*stream) || self.send_error_) return std::nullopt;
+  if (!CanLoosen(*stream)) return std::nullopt;
   self.loop_.Unwatch(self.socket_.get(), self);
   LooseSocket loose{std::move(self.socket_), self.remote_, std::string(self.input_.unconsumed().view())};
   for (OutputQueue& output = self.output_; !output.empty(); output.Drop(output.front().size())) {

@@ -3,6 +3,7 @@
 
 #include <numeric>
 
+#include "scan/limits.h"
 #include "scan/messages.h"
 #include "scan/rig.h"
 #include "store/paging.h"
@@ -244,6 +245,21 @@ TEST(Scan, WritesBeyondThePageDoNotWait) {
   EXPECT_EQ(cluster.world.counter("scan.commit_put_off"), 0U);
 }
 
+TEST(Scan, HoldsNoWritesWhileAnOwnerReplaysAndNoBackupCanBeRead) {
+  Cluster cluster(1, 1);
+  const Wave wave(cluster);
+  cluster.List();
+  const uint64_t put_off = cluster.world.counter("scan.commit_put_off");
+  cluster.owners[0].replays_until = cluster.owners[0].runtime.Now() + 1100ms;
+  std::optional<Result<Answer>> answer;
+  cluster.owners[1].coordinator.Gather(kEverything, [&answer](Result<Answer> result) { answer = std::move(result); });
+  cluster.world.RunFor(1s);
+  EXPECT_FALSE(answer);
+  EXPECT_EQ(cluster.world.counter("scan.commit_put_off"), put_off);
+  cluster.world.RunFor(200ms);
+  EXPECT_TRUE(Wave::MomentOf(answer.value().value()));
+}
+
 TEST(Scan, WidensWhenSurveyedKeysAreDeleted) {
   Cluster cluster(1, 1);
   Model model = Load(cluster, 100, 1);
@@ -365,7 +381,8 @@ TEST_F(ScanOfManyOwners, LetsTheCoordinatorsHeartbeatsThrough) {
 
 TEST_F(ScanOfManyOwners, CutsNoOwnerWhileOneIsNotReady) {
   FakeOwner& first = *std::ranges::min_element(cluster.owners, {}, [](auto& owner) { return owner.peers.self().node; });
-  first.participant.OnSealed(first.shards.begin()->first);
+  first.Seal(first.shards.begin()->first);
+  cluster.world.RunFor(scan::kLongestChange);
   coordinator.coordinator.Gather(kEverything, [](const Result<Answer>&) {});
   ASSERT_TRUE(cluster.world.RunUntil([&] { return cluster.world.counter("scan.retried") > 0; }, 1s));
   cluster.world.RunFor(100us);

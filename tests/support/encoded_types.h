@@ -6,6 +6,7 @@
 
 #include "archive/format.h"
 #include "archive/restore/messages.h"
+#include "archive/ship/snapshot_check.h"
 #include "cli/gateway/succession.h"
 #include "cluster/archive_link.h"
 #include "cluster/epoch_announcement.h"
@@ -65,15 +66,17 @@ using EncodedTypes = std::tuple<
     AskReady, AskErased,
     LogFrame, Seal, FetchRecords, AskStanding, AskReached, AskSuccessors, CallRoll, TellMarks,
     deep::Publish, deep::HolderState, deep::Offer, deep::Stage, deep::Staged, deep::Install, deep::AskRelease,
-    deep::ListFiles, deep::FetchChunk, deep::DoubtFile, deep::DeepQueries, VerifyFiles,
-    scan::ReadShard, scan::RelayRead, scan::Locate, scan::Survey, scan::Cut, scan::Pin, scan::Check, scan::Fetch, scan::Release,
+    deep::ListFiles, deep::FetchChunk, deep::DoubtFile, deep::DeepQueries, deep::DeepKeys, VerifyFiles,
+    scan::ReadShard, scan::RelayRead, scan::Locate, scan::Survey, scan::Cut, scan::Pin, scan::Check, scan::Vouch,
+    scan::Fetch, scan::Release,
     ReadForOwner, LendCeiling, ShortenLog, AskRoom, RecallManifest, RelayRecall, RelayListing, LogTime,
     // The archive.
     archive::Label, archive::Contents, archive::Receipt, archive::Base, archive::Snapshot, ArchiveLink::File, control::ArchiveRecord, control::StartArchive,
-    control::StopArchive, control::TakeSnapshot, FetchCommitted,
+    control::StopArchive, control::TakeSnapshot, FetchCommitted, archive::CheckShare,
     restore::AskChart, restore::Inspect, restore::Begin, restore::Load, restore::Shift, restore::Apply, restore::AskFences,
     // Between a gateway and a node.
     resp::link::Greeting, resp::link::Welcome, resp::link::Hail, resp::link::Sightings, resp::link::KnownGateways::Saved, Settled, resp::SlotTable,
+    resp::SlotTableStep,
     // Between a gateway's old and new process.
     cli::Offer, cli::Passenger, cli::SiblingNote>;
 // clang-format on

@@ -11,6 +11,7 @@
 #include "control/health/relief.h"
 #include "control/health/relief_trial.h"
 #include "control/health/symptoms.h"
+#include "control/health/weak_machine.h"
 #include "control/nodes/roster.h"
 #include "control/placement/cluster_model.h"
 
@@ -69,10 +70,14 @@ class SlowNodeDetector {
     LoadShare duties;
     LoadShare files;
     Backlog backlog;
+    WeakMachine weakness;
+    Instant lagging_until;  // See WeakMachine::Lags.
     Instant examined_at;
     Instant usual_at;  // When it last did not stand out.
     Instant named_until;
-    Instant fed_at;  // When it last got a file, had most of them, or had an excuse.
+    Duration name_lasts{};    // It grows for a node that is named again and again.
+    Instant late_loop_until;  // Its loop explains its link's delay.
+    Instant fed_at;           // When it last got a file, had most of them, or had an excuse.
     uint64_t deep_bytes = 0;
     std::optional<Instant> slow_since;  // While it is named.
     bool relieved = false;              // Its last cut was for slowness.
@@ -88,6 +93,7 @@ class SlowNodeDetector {
     Instant full_until;
     Instant trailing_until;
     Instant probation_until;
+    Instant swamped_until;              // Work has lately stopped its loop.
     uint64_t outage_link_delay_us = 0;  // The most that it reported in its last outage.
   };
   struct Patient {
@@ -106,6 +112,7 @@ class SlowNodeDetector {
     double client_bytes = 0;
     size_t nodes = 0;
     size_t sound = 0;        // Those that show nothing, and have half a share or more.
+    size_t relieved = 0;     // Those that lack a part of their share.
     size_t trailing = 0;     // Those that have lost their votes for it.
     Instant files_tight_at;  // When files last moved, or no node had room for more.
   };
@@ -119,6 +126,7 @@ class SlowNodeDetector {
   Patient Admit(const Node& node);
   void CheckAbility(const Patient& patient);
   void Survey(const std::vector<Patient>& patients, Duration elapsed, Norm& norm);
+  void NoteOverload();
   void NoteGains(const Node& node, Chart& chart);
   // The sum that a ReliefTrial goes by. It leaves out other owners that were slow before the relief of `node`.
   Duration Harm(const std::vector<Patient>& owners, NodeId node, Instant relieved_at) const;
@@ -127,6 +135,8 @@ class SlowNodeDetector {
   // Empty until it has lasted.
   Slowness SlownessOf(const Patient& patient, const Norm& norm);
   ReliefFacts FactsOf(const Patient& patient, const Norm& norm, Duration elapsed);
+  bool IsTooWeak(const Patient& patient, const Norm& norm, const ReliefFacts& facts, Duration elapsed);
+  void Name(Chart& chart, const Slowness& slowness);
   void RationDuties(const Patient& patient, Norm& norm, const std::vector<Patient>& owners, Duration elapsed);
   bool TakeVotesOfTrailer(const Patient& patient, Norm& norm, bool spared);
   // Whether the holder may be why another gets no files.
@@ -146,6 +156,7 @@ class SlowNodeDetector {
   ReliefTrial trial_;
   Duration usual_disk_wait_{};
   Duration surge_{};       // How late the loops of the busiest role run, of those that have several nodes.
+  bool overload_ = false;  // As in ReliefFacts.
   bool laid_out_ = false;  // Shards had owners at the last tick.
   Instant ticked_at_;
 };

@@ -22,9 +22,9 @@ constexpr double kOverlap = 3;      // More than a new owner and a new merger.
 // An owner in a backup's zone leaves one backup that can vote. With three zones, that leaves one for the standby.
 constexpr double kBesideBackup = 4;
 constexpr double kAnotherMove = 8;
+constexpr double kChangesAnyway = 2;  // The move costs no epoch of its own.
 // The least gain for which an owner or a standby moves for the sake of peers alone. So the last few shards of a batch
-// follow the rest, but the batches that heirs have taken over stay. An owner that is filling takes any gain, or one
-// that returns would rest at the low end of its band.
+// follow the rest, but the batches that heirs have taken over stay.
 constexpr double kWorthGathering = 0.5;
 
 }  // namespace
@@ -56,20 +56,21 @@ bool Leveller::Takes(const Worker& worker) const {
   return worker.sound() && round_.model().Capacity(worker, duty_) > 0 && round_.HasIntake(worker, duty_);
 }
 
-bool Leveller::Fills(const Node& node) const {
-  return duty_ == Duty::kOwner && node.worker->filling && node.load < node.share - kRoundingError;
-}
-
 bool Leveller::Level() {
+  const size_t before = round_.moves();
   for (auto& [id, node] : nodes_) {
-    if (duty_ == Duty::kOwner) round_.SetFilling(id, node.load < node.band.low || Fills(node));
-    while (!round_.full() && node.takes && node.load < node.band.low && Feed(node)) {
+    if (node.load >= node.band.low) continue;
+    // An owner that takes shards at all takes its whole share, or one that returns would leave scraps with its heirs.
+    const bool fills = duty_ == Duty::kOwner && weights_.empty() && !few();
+    const double goal = fills ? node.share - kRoundingError : node.band.low;
+    while (!round_.full() && node.takes && node.load < goal && Feed(node)) {
     }
   }
   for (auto& [id, node] : nodes_) {
     while (!round_.full() && node.load > node.band.high && Relieve(node)) {
     }
   }
+  if (!waiting_ && round_.moves() == before) Gather();
   return !waiting_;
 }
 
@@ -80,8 +81,10 @@ bool Leveller::Helps(double weight, const Node& from, const Node& to) const {
   return to.pressure(weight) + noise < from.pressure();
 }
 
-bool Leveller::Unready(const Node& node) const {
-  return !std::ranges::all_of(node.worker->shards(duty_), [this](ShardId id) { return round_.Ready(id, duty_); });
+bool Leveller::GivesLater(const Node& from, const Node& to) const {
+  return std::ranges::any_of(from.worker->shards(duty_), [&](ShardId id) {
+    return !round_.Ready(id, duty_) && round_.Suits({id, duty_, from.worker, to.worker});
+  });
 }
 
 bool Leveller::Feed(Node& to) {
@@ -90,12 +93,15 @@ bool Leveller::Feed(Node& to) {
     return false;
   }
   // What a node gave from its own share it would later have to get back.
-  const bool surplus_later = std::ranges::any_of(nodes_ | std::views::values, [this](const Node& node) {
-    return node.share > 0 && node.load > node.band.high && Unready(node);
+  const bool surplus_later = std::ranges::any_of(nodes_ | std::views::values, [&](const Node& node) {
+    return node.share > 0 && node.load > node.band.high && GivesLater(node, to);
   });
+  // A share that is a batch from every other owner may as well leave them all even.
+  const bool from_all = duty_ == Duty::kOwner && weights_.empty() && to.share > 2 * static_cast<double>(nodes_.size());
+  const bool only_surplus = surplus_later || from_all || to.load >= to.band.low;
   std::vector<Option> options;
   for (auto& [id, from] : nodes_) {
-    if (!Helps(0, from, to) || (surplus_later && from.load <= from.share)) continue;
+    if (!Helps(0, from, to) || (only_surplus && from.load <= from.share)) continue;
     for (const ShardId shard : from.worker->shards(duty_)) options.push_back({shard, &from, &to});
   }
   return MakeBest(options);
@@ -150,6 +156,7 @@ double Leveller::Cost(const Option& option) const {
       TieChange(PartnersOf(placement, duty_), *from->worker, *to->worker) - gap * (few() ? kGapAmongFew : kGap);
   const auto& taken = to->worker->shards(duty_);
   if (taken.contains(shard - 1) || taken.contains(shard + 1)) cost -= kAdjacent;
+  if (round_.Changes(shard)) cost -= kChangesAnyway;
   if (duty_ == Duty::kOwner && placement.HasMember(taker)) cost -= kHasTheLog;
   if (duty_ == Duty::kOwner && InZoneOf(placement.backups, taker)) cost += kBesideBackup;
   if (duty_ == Duty::kOwner && InZoneOf(placement.backups, from->worker->process)) cost -= kBesideBackup;
@@ -220,7 +227,7 @@ void Leveller::Gather(ShardId shard, Node& from) {
   for (Node* to : Near(shard)) {
     const Option option{shard, &from, to};
     const double change = TieChange(partners, *from.worker, *to->worker);
-    const double least_gain = HoldsFiles(duty_) || Fills(*to) ? kRoundingError : kWorthGathering - kRoundingError;
+    const double least_gain = HoldsFiles(duty_) ? kRoundingError : kWorthGathering - kRoundingError;
     if (-change > least_gain && MayGather(option) && round_.Allows(MoveOf(option))) takers.emplace_back(change, to);
   }
   if (takers.empty()) return;

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "cluster/features.h"
 #include "deep/common/install_check.h"
 #include "deep/copy/file_server.h"
 #include "deep/owner/shard_manifest_owner.h"
@@ -38,14 +39,6 @@ class ManifestOwners::Impl {
 
   deep::ManifestOwnerParts& parts() { return parts_; }
 
-  void SetDescent(ShardId shard, const Descent& descent) {
-    descents_.erase(shard);
-    if (descent.since != 0) descents_.emplace(shard, descent);
-  }
-  std::optional<Descent> DescentOf(ShardId shard) const {
-    const auto found = descents_.find(shard);
-    return found == descents_.end() ? std::nullopt : std::optional(found->second);
-  }
   deep::ShardManifestOwner* Find(ShardId shard) const {
     const auto found = parts_.manifest_owners.find(shard);
     return found == parts_.manifest_owners.end() ? nullptr : found->second;
@@ -74,7 +67,6 @@ class ManifestOwners::Impl {
 
   deep::RemoteReader reader_;
   deep::ManifestOwnerParts parts_;
-  std::map<ShardId, Descent> descents_;  // Of the shards that were ever salvaged. Reads outlive a manifest owner.
   deep::CopyRate copy_rate_;
   deep::Scrubber scrubber_;
   deep::FileServer file_server_;
@@ -90,7 +82,7 @@ ManifestOwners::~ManifestOwners() = default;
 
 std::unique_ptr<ManifestOwner> ManifestOwners::Create(ShardId shard, Placement placement, Manifest committed,
                                                       Hooks hooks) {
-  impl_->SetDescent(shard, committed.descent());
+  impl_->parts().reader.SetDescent(shard, committed.descent());
   return std::make_unique<deep::ShardManifestOwner>(impl_->parts(), shard, std::move(placement), std::move(committed),
                                                     std::move(hooks));
 }
@@ -100,9 +92,14 @@ bool ManifestOwners::FilesFound(ShardId shard) const {
   return manifest_owner != nullptr && manifest_owner->files_found();
 }
 
+void ManifestOwners::Read(std::span<deep::KeyAsker* const> askers, Version version) {
+  impl_->parts().reader.Read(askers, features::kKeyBatches.In(version));
+}
+
 DeepReader ManifestOwners::Reader(ShardId shard) {
   return [&impl = *impl_, shard](Query query, LogIndex oldest, LogIndex newest, AnswerCallback done) {
-    impl.parts().reader.Read({shard, std::move(query), oldest, newest, impl.DescentOf(shard)}, std::move(done));
+    deep::RemoteReader& reader = impl.parts().reader;
+    reader.Read({shard, std::move(query), oldest, newest, reader.DescentOf(shard)}, std::move(done));
   };
 }
 

@@ -28,6 +28,8 @@ class BackupNode final : public RoleService, public Backend, LogListener, ScanSo
                 [this](ShardId shard) {
                   if (BackupShard* backup = Find(shard)) backup->OnTreeChanged();
                 }),
+        stage_(node.runtime, BackupShard::kPatience, tops_, node.reads, nullptr,
+               [this](std::span<deep::KeyAsker* const> askers) { holder_.Read(askers); }),
         coordinator_(node.runtime, node.settings, node.peers, node.map(), Role::kBackup),
         scan_reader_(node.runtime, node.peers, *this),
         outcomes_(node.runtime),
@@ -65,7 +67,6 @@ class BackupNode final : public RoleService, public Backend, LogListener, ScanSo
     archiver_.Describe(report.archive);
     report.load.reads = reads_;
     report.load.top_bytes = tops_.bytes();
-    report.scan_held_up = coordinator_.held_up();
     shards_.ForEach([&](ShardId, const BackupShard& shard) {
       report.load.backup_lag_ms = std::max(report.load.backup_lag_ms, static_cast<uint64_t>(shard.lag() / 1ms));
       report.load.backup_backlog += shard.backlog();
@@ -122,7 +123,7 @@ class BackupNode final : public RoleService, public Backend, LogListener, ScanSo
     } else if (BackupShard* backup = Find(shard)) {
       backup->OnNewEpoch();
     } else {
-      shards_.Get(shard, node_, shard, log, tops_, holder_, archiver_);
+      shards_.Get(shard, node_, shard, log, tops_, holder_, stage_, archiver_);
     }
   }
   std::optional<LogIndex> OwnFilesUpTo(ShardId shard) override { return holder_.SavedCovered(shard); }
@@ -161,6 +162,7 @@ class BackupNode final : public RoleService, public Backend, LogListener, ScanSo
   Logs logs_;
   Tops tops_;
   Holder holder_;
+  ReadStage stage_;
   ScanCoordinator coordinator_;
   ScanReader scan_reader_;
   Outcomes outcomes_;

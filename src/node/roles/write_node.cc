@@ -16,7 +16,6 @@ constexpr Duration kTick = 50ms;
 constexpr Duration kQueueTick = 2ms;
 constexpr Duration kPeriod = 1s;
 constexpr uint64_t kMostLogBacklogBytes = 32 * kMiB;
-constexpr uint64_t kLeastDebtToHurry = 256 * kKiB;
 // Each costs a hand-off, and thousands at once would hold up those that writers wait for.
 constexpr size_t kMostPurgeCuts = 32;
 
@@ -108,7 +107,7 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
   Backend* backend() override { return this; }
   Tops* tops() override { return &tops_; }
   Top* FindTop(ShardId shard) override { return shards_.Find(shard) != nullptr ? Of(shard).top() : nullptr; }
-  void HurryTop(ShardId shard) override { Of(shard).HandOverSoon(); }
+  void HurryTop(ShardId shard) override { Of(shard).HandOverEarly(HandOffReason::kPurge); }
 
   std::vector<PurgeGoal> PurgeOwnedShards(uint64_t purge) override {
     stage_.Drain();
@@ -138,7 +137,6 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
     report.load.debt_bytes = budget_.debt_bytes();
     report.load.debt_limit_bytes = node_.settings.debt_limit_bytes;
     report.load.top_bytes = tops_.bytes();
-    report.scan_held_up = coordinator_.held_up();
     report.shards_kept = static_cast<uint32_t>(logs_.ShardsKept().size());
   }
 
@@ -209,12 +207,8 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
     if (OwnedShard* owned = Route(shard)) return owned->Pin(std::move(query), std::move(done));
     done(Fail(NotHere()));
   }
-  Result<LogIndex> Announce(ShardId shard) override {
-    Leader* leader = logs_.Of(shard).serving();
-    if (leader == nullptr) return Fail(Down());
-    leader->Announce();
-    return leader->commit();
-  }
+  LogIndex Announce(ShardId shard) override { return Of(shard).AnnounceCommit(); }
+  bool ReadsOnBackup(ShardId shard) override { return Of(shard).ReadsOnBackup(); }
   bool InDoubt() override {
     std::erase_if(in_doubt_, [](OwnedShard* shard) { return !shard->batches().in_doubt() || shard->elsewhere(); });
     return !in_doubt_.empty();
@@ -321,6 +315,7 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
     stage_.Advance();
     logs_.AtPace(group_commit_.stream() ? SyncPace::kStream : SyncPace::kNow, [&] {
       logs_.ForEachWarm(open_.shards(), std::identity(), [this](ShardId shard) { Of(shard).batches().Flush(); });
+      if (group_commit_.stream()) logs_.store().wal().AfterSync(group_commit_.WhenLogged());
     });
     open_.CloseAll();
     budget_.pressed() ? MeasureDebt() : MeasureBacklog();
@@ -381,18 +376,13 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
       if (shard.batches().in_doubt() && !Contains(in_doubt_, &shard)) in_doubt_.push_back(&shard);
     });
     MeasureDebt();
-    const uint64_t debt = budget_.debt_bytes();
-    if (budget_.members_lack_room()) {
-      shards_.ForEach([](ShardId, OwnedShard& shard) {
-        if (shard.queue().members_spent()) shard.HandOverSoon();
-      });
-    }
-    // Only a hand-off frees a disk of tops and log, whose sizes the settings may allow and the disk not.
-    if (debt > kLeastDebtToHurry && (node_.no_shard_has_room() || debt > node_.disk.free_bytes / 4)) {
-      shards_.ForEach([mean = debt / shards_.ids().size()](ShardId, OwnedShard& shard) {
-        if (shard.debt_bytes() >= mean) shard.HandOverSoon();
-      });
-    }
+    const DiskPressure disks{budget_.debt_bytes(), shards_.ids().size(), node_.disk.free_bytes,
+                             node_.no_shard_has_room(), budget_.members_lack_room()};
+    if (!disks.any()) return;
+    shards_.ForEach([&disks](ShardId, OwnedShard& shard) {
+      if (const auto reason = ReasonToHandOver(disks, shard.debt_bytes(), shard.queue().members_spent()))
+        shard.HandOverEarly(*reason);
+    });
   }
 
   NodeContext& node_;

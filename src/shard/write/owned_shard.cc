@@ -24,14 +24,6 @@ OwnedShard::OwnedShard(WriteContext& context, ShardId shard)
       log_(context.logs.Of(shard)),
       batches_(context, shard),
       read_queue_(context.node.runtime, context.node.clock, *this, context.node.reads),
-      readers_(context.node.runtime, context.node.settings.request_timeout,
-               [this](Query query, Instant deadline, AnswerCallback done) {
-                 read_queue_.Add({std::move(query), deadline}, std::move(done));
-               }),
-      lookups_(context.node.runtime, context.node.settings.request_timeout,
-               [this](Query query, Instant deadline, AnswerCallback done) {
-                 read_queue_.Add({std::move(query), deadline, commit_, true}, std::move(done));
-               }),
       queue_(context, shard, batches_, clock_, *this) {}
 
 void OwnedShard::OnCommitted(const Record& record) {
@@ -63,9 +55,10 @@ void OwnedShard::BeginServing(const Leader& leader) {
   const Lineage& lineage = leader.opening().lineage;
   // The log goes straight on from the epoch last served here. Another owner's epoch, or a salvage's leap, would lie
   // between the two.
-  const bool continues = std::exchange(served_, leader.epoch()) == lineage.At(leader.opening().index() - 1).epoch;
+  const Epoch follows = lineage.At(leader.opening().index() - 1).epoch;
+  const bool continues = std::exchange(served_, leader.epoch()) == follows;
   if (!continues || leader.opening().salvaged) context_.scans.ForgetKeys(shard_);
-  context_.scans.OnServing(shard_, leader.epoch());
+  context_.scans.OnServing(shard_, leader.epoch(), leader.opening().salvaged ? Epoch() : follows);
   serving_since_ = context_.node.runtime.Now();
   if (!top_) {
     top_ = std::make_unique<Applier>(context_.node.runtime, context_.tops, shard_, log_,
@@ -214,8 +207,7 @@ void OwnedShard::OnMapChanged() {
   if (!elsewhere()) return;
   queue_.RefuseAll(Moved());
   queue_.ForgetStall();
-  readers_.Flush();
-  lookups_.Flush();
+  context_.reads.Flush();
   read_queue_.FailAll(Moved());
   if (!top_) return;
   context_.scans.ForgetKeys(shard_);
@@ -240,12 +232,12 @@ void OwnedShard::Tick() {
   Leader* leader = log_.serving();
   if (leader == nullptr || replaying()) return;
   loan_.reset();
-  if (debt_bytes() > leader->TakeMostDebt() || context_.budget.room().Hurries(debt_bytes())) HandOverSoon();
-  HandOverForExpiry();
-  // The next owner may find the setting lowered again, and learns of this value only from a manifest.
   const bool life_raised = features::kWallTime.In(context_.node.control.version()) &&
                            std::chrono::milliseconds(keeps_ms_ + 1) <= VersionLife(context_.node.settings);
-  if (life_raised) HandOverSoon();
+  const uint64_t debt = debt_bytes();
+  const ShardPressure pressure{debt, leader->TakeMostDebt(), context_.budget.room().Hurries(debt), life_raised};
+  if (const auto reason = ReasonToHandOver(pressure)) HandOverEarly(*reason);
+  HandOverForExpiry();
   if (manifest_owner_->offer_lacks_room()) ShrinkOffer();
   if (!top_->top().empty()) return top_->top().SetLogBytes(log_bytes());
   // The archive keeps the log of all shards from the oldest base's last record on. An idle log has a record each
@@ -263,7 +255,9 @@ void OwnedShard::Tick() {
 
 Top* OwnedShard::CurrentTop() { return serving() && top_->applied() >= commit_ ? &top_->top() : nullptr; }
 
-void OwnedShard::LookUp(Query query, AnswerCallback done) { lookups_.Read(std::move(query), std::move(done)); }
+void OwnedShard::LookUp(Query query, AnswerCallback done) {
+  context_.reads.LookUp(*this, std::move(query), commit_, std::move(done));
+}
 
 void OwnedShard::AskForConfirmation() {
   if (Leader* leader = log_.serving())
@@ -278,12 +272,11 @@ void OwnedShard::CountRead() {
 
 void OwnedShard::Read(Query query, AnswerCallback done) {
   CountRead();
-  // One that must wait joins no batch, whose other reads would wait with it.
-  if (!batches_.overdue() && batches_.LeavesInDoubt(query))
-    return read_queue_.Add({std::move(query), context_.Deadline()}, std::move(done));
-  if (!batches_.overdue()) return readers_.Read(std::move(query), std::move(done));
+  if (!batches_.overdue())
+    return context_.reads.Add(*this, {std::move(query), context_.reads.Deadline()}, std::move(done));
   AfterCommit([this, query = std::move(query), done = std::move(done)](const Result<>& ready) mutable {
-    ready ? readers_.Read(std::move(query), std::move(done)) : done(Fail(ready.error()));
+    ready ? context_.reads.Add(*this, {std::move(query), context_.reads.Deadline()}, std::move(done))
+          : done(Fail(ready.error()));
   });
 }
 
@@ -297,15 +290,11 @@ void OwnedShard::AfterCommit(Callback<Result<>> read) {
 }
 
 void OwnedShard::Get(std::string_view key, ReadListener& listener, Ticket ticket) {
-  if (batches_.LeavesInDoubt(key)) {
-    return Read({.keys = {key}, .room = kSmallRoom}, [&listener, ticket](const Result<Answer>& answer) {
-      listener.OnRead({&ticket, 1}, answer);
-    });
-  }
   CountRead();
-  if (!batches_.overdue()) return context_.gets.Add(*this, key, listener, ticket);
+  if (!batches_.overdue()) return context_.reads.Get(*this, key, std::nullopt, listener, ticket);
   AfterCommit([this, key = std::string(key), &listener, ticket](const Result<>& ready) {
-    ready ? context_.gets.Add(*this, key, listener, ticket) : listener.OnRead({&ticket, 1}, Fail(ready.error()));
+    ready ? context_.reads.Get(*this, key, std::nullopt, listener, ticket)
+          : listener.OnRead({&ticket, 1}, Fail(ready.error()));
   });
 }
 
@@ -358,11 +347,25 @@ Error OwnedShard::Excuse(std::optional<Error> last) {
 }
 
 void OwnedShard::Pin(Query query, SnapshotCallback done) {
-  if (log_.serving() == nullptr || !top_) return done(Fail(Down()));
+  if (!top_) return done(Fail(Down()));
   if (restore_desk_.refuses_reads()) return done(Fail(restore_desk_.RefusalOfReads()));
   // A scan asks for an empty view before it cuts, where a wait holds up no write.
-  const LogIndex position = batches_.overdue() && !query.range ? log_.serving()->last() : commit_;
+  const LogIndex position =
+      log_.serving() != nullptr && batches_.overdue() && !query.range ? log_.serving()->last() : commit_;
   top_->Pin(position, std::move(query), context_.Deadline(), std::move(done));
+}
+
+LogIndex OwnedShard::AnnounceCommit() {
+  Leader* leader = log_.serving();
+  if (leader == nullptr) return commit_;
+  leader->Announce();
+  return leader->commit();
+}
+
+bool OwnedShard::ReadsOnBackup() {
+  if (!replaying() || !readable() || top_->applied() >= commit_ || restore_desk_.refuses_reads()) return false;
+  return !std::ranges::all_of(log_.serving()->Readers(),
+                              [this](NodeId id) { return context_.node.peers.Suspected(id); });
 }
 
 bool OwnedShard::idle_log_is_long() const { return log_bytes() > kIdleLogBytes + install_bytes_; }
@@ -381,11 +384,11 @@ uint64_t OwnedShard::TakeInheritedBytes() {
   return gained;
 }
 
-void OwnedShard::HandOverSoon() {
-  if (top_ && !top_->top().empty() && !top_->top().offer()) top_->top().HandOverSoon();
+void OwnedShard::HandOverEarly(HandOffReason reason) {
+  if (top_) tercet::HandOverEarly(context_.node.runtime, top_->top(), reason);
 }
 
-// Only a hand-off takes the time of day past the top's writes, and among many shards its turn may be minutes away.
+// Among many shards, a top's turn may be minutes away.
 void OwnedShard::HandOverForExpiry() {
   const Instant now = context_.node.runtime.Now();
   if (now < expiry_weighed_until_ || !HasPassed(merge_deadlines_.wall, top_->top().time().wall)) return;
@@ -393,7 +396,7 @@ void OwnedShard::HandOverForExpiry() {
   if (top_->top().empty() || !MuchHasExpired(manifest_owner_->latest(), clock_.Wall())) return;
   LogTime({.wall = clock_.Wall()}, life_.Bind([this](const Result<bool>&) {
     // The top has the stamp by then.
-    context_.node.runtime.Post(life_.Bind([this] { HandOverSoon(); }));
+    context_.node.runtime.Post(life_.Bind([this] { HandOverEarly(HandOffReason::kExpiry); }));
   }));
 }
 
@@ -426,8 +429,7 @@ void OwnedShard::HandOverForMove(Callback<Result<>> done) {
   // A node that is stopping has only so long to be rid of its shards.
   if (context_.node.leaving || !readable() || batches_.stalled() || top_->top().empty()) return done({});
   if (log_bytes() < context_.node.settings.top_bytes / kSoonReplayedShare) return done({});
-  runtime.Count("write.handed_over_for_move");
-  top_->top().HandOverSoon();
+  HandOverEarly(HandOffReason::kMove);
   moves_.Add(top_->top().last_write(), runtime.Now() + ShortenLog::kLongest, std::move(done));
   moves_.Release(log_.serving()->covered());
 }
@@ -446,7 +448,7 @@ bool OwnedShard::CutForPurge(uint64_t purge) {
     batches_.Flush();
     purge_cut_.emplace(purge, leader.last());
   }
-  purge_cut_->Advance({leader, top_->top(), receipts_, *manifest_owner_});
+  purge_cut_->Advance({context_.node.runtime, leader, top_->top(), receipts_, *manifest_owner_});
   return true;
 }
 
