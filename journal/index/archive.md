@@ -22,6 +22,7 @@ These are the [journal](../README.md)'s pages on snapshots, restores and second 
 | Page | Kind | State |
 |---|---|---|
 | [Leads on the archive](../leads-on-the-archive.md) | check | of its time |
+| [The archive at terabytes](../archive-at-size.md) | decision | current |
 | [Eras of the archive's seconds](../archive-eras.md) | decision | current |
 | [The archive](../archive.md) | decision | current |
 | [A restore is a hand-off, and a standby goes by its logged time](../restore.md) | decision | current |
@@ -35,6 +36,7 @@ These are the [journal](../README.md)'s pages on snapshots, restores and second 
 | [FA1: Two standbys of one source both opened](../bugs/FA1-two-standbys-both-opened.md) | fixed in part |
 | [K37: A restore can't go on once its second has expired](../bugs/K37-a-restore-outlasted-its-second.md) | open |
 | [ZA4: A step back that begins no era can mix a second, or end the archive's seconds](../bugs/ZA4-steps-that-begin-no-era.md) | fixed in part |
+| [A power cut broke the archive's chains](../bugs/a-power-cut-broke-the-archives-chains.md) | fixed in part |
 
 ## Fixed bugs
 

@@ -38,7 +38,7 @@ These are the [journal](../README.md)'s pages on failure detection, placement, s
 | [Why slots paused](../pauses.md) | decision | current |
 | [Placing shards](../placement.md) | decision | current |
 | [When the next node may be stopped](../readiness.md) | decision | current |
-| [Waiting for a backup that reboots](../reboots.md) | decision | current |
+| [Waiting for a holder that reboots](../reboots.md) | decision | current |
 | [Failover, moves and restarts with a thousand shards](../recovery-of-many-shards.md) | decision | current |
 | [Relieving a slow node only for harm](../relief.md) | decision | current |
 | [Shares that follow capacity](../shares.md) | decision | current |
@@ -46,6 +46,7 @@ These are the [journal](../README.md)'s pages on failure detection, placement, s
 | [Spreading the copies of a lost holder](../spread.md) | decision | current |
 | [Eight standbys for each owner](../standbys.md) | decision | current |
 | [A new leader among 4,000 nodes](../takeover.md) | decision | current |
+| [Weak machines, and overloads that pass for faults](../weak-machines.md) | decision | current |
 | [Status names why it is not healthy](../why-not-healthy.md) | decision | current |
 | [Zones](../zones.md) | decision | current |
 | [The control plane](../details/control.md) | reference | as of 016d6a7b |

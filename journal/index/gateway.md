@@ -30,7 +30,11 @@ writes.
 | [How a gateway with a new folder learns of a crash](../a-new-folder.md) | decision | current |
 | [A command is one row and one function](../command-table.md) | decision | current |
 | [Fencing only what can be repeated](../fence-by-key.md) | decision | current |
+| [Why thousands of unpipelined connections cost twice Valkey's](../gateway-crowds.md) | decision | current |
+| [Idle links rest, and the slot table comes in steps](../gateway-idle-links.md) | decision | current |
 | [How a gateway restarts, stops and crashes](../gateway-restart.md) | decision | current |
+| [A gateway serves a stream in rounds](../gateway-rounds.md) | decision | current |
+| [A gateway packs pipelines onto few threads](../gateway-threads.md) | decision | current |
 | [The gateway's request path](../gateway.md) | decision | current |
 | [Huge commands and pipelines](../huge-requests.md) | decision | current |
 | [Stock libraries go only through gateways](../libraries-use-gateways.md) | decision | current |

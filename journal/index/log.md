@@ -31,7 +31,9 @@ These are the [journal](../README.md)'s pages on replication, changes of epoch, 
 | [Flat rows for the log, and records that go out after their commit](../flat-log.md) | decision | current |
 | [What a flush costs, and who needs it at once](../flush-cost.md) | decision | current |
 | [Damage in a running node's log](../log-damage.md) | decision | current |
+| [Beats as long as the latency budget allows](../long-beats.md) | decision | current |
 | [Timing out on no progress](../no-progress.md) | decision | current |
+| [Where a write waits on noisy links](../noisy-links.md) | decision | current |
 | [One echo for the reads of all shards](../one-echo.md) | decision | current |
 | [Peer links: who dials, and what counts as silence](../peer-links.md) | decision | current |
 | [Restarting in debt](../restart-in-debt.md) | decision | current |

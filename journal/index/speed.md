@@ -22,13 +22,16 @@ These are the [journal](../README.md)'s pages on the cost of requests, overload,
 | [Using the cores of a machine](../cores-of-a-machine.md) | decision | current |
 | [How many shards a new cluster gets](../default-shards.md) | decision | current |
 | [Disk and network: how to issue I/O, and what to compress](../disk-and-network.md) | decision | current |
+| [What is left of a write's cost on owners and backups](../flat-writes.md) | decision | current |
 | [Why seven write nodes stop short of 2 million writes a second](../full-loops.md) | decision | current |
 | [What a light load costs](../light-load.md) | decision | current |
+| [What the compiler can give](../optimized-packages.md) | decision | current |
 | [Overload without collapse](../overload.md) | decision | current |
 | [What packets cost in the rollout mix](../packets.md) | decision | current |
 | [Page faults in the event loop](../page-faults.md) | decision | current |
 | [What is left in the cost of reads](../read-costs.md) | decision | current |
 | [The read path](../read-path.md) | decision | current |
+| [Reads across shards](../reads-across-shards.md) | decision | current |
 | [What a write costs on its owner, and what was tried](../request-path-cost.md) | decision | current |
 | [What grew with the cluster](../scaling.md) | decision | current |
 | [Reads in stages](../staged-reads.md) | decision | current |

@@ -23,6 +23,7 @@ of the code.
 | [Finding who is behind a load](../finding-the-cause.md) | decision | current |
 | [The load generator: checking every answer at full speed](../load-generator.md) | decision | current |
 | [The rename to the field's words](../names.md) | decision | current |
+| [What the compiler can give](../optimized-packages.md) | decision | current |
 | [The rollout mix in the load generator](../rollout-mix.md) | decision | current |
 | [The port is the unit's instance](../service-units.md) | decision | current |
 | [A manual of a third of the length](../short-manual.md) | decision | current |
@@ -39,6 +40,7 @@ of the code.
 |---|
 | [An import from Redis moved deadlines](../bugs/BK7-an-import-moved-deadlines.md) |
 | [An import dropped rows, and reported none](../bugs/BK8-an-import-dropped-rows.md) |
+| [EY1: An export through a gateway did not say that it read a standby](../bugs/EY1-an-export-through-a-gateway-hid-a-standby.md) |
 | [JO1: An import sent acknowledged rows again](../bugs/JO1-an-import-sent-acknowledged-rows-again.md) |
 | [MA3: An import that is resumed loads acknowledged rows again](../bugs/MA3-a-resumed-import-loads-rows-again.md) |
 | [O10. `local down` of a copied folder killed the original cluster](../bugs/O10-a-copy-of-a-local-cluster.md) |

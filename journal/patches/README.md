@@ -11,7 +11,7 @@ Begin a new patch with a line such as `Base: 016d6a7b. Result: No gain.`, and na
 |---|---|---|---|
 | [admin-key](admin-key.patch) | a7198d5a | Set aside: nodes beside a controller would have had the key too. | [R48, R49, R50. The runbook's deployment was open to its network](../bugs/R48-R49-R50-a-deployment-open-to-its-network.md) |
 | [after-0.2.0-speed-work](after-0.2.0-speed-work.patch) | 3ad31f78 | Set aside, and later ported in parts. | [R10. A wrong answer that only the work that was set aside had fixed](../bugs/R10-the-fix-that-was-set-aside.md); [R19, H23, R37, R56. What the speed work's bugs mean for this code](../bugs/R19-R37-R56-the-speed-work-that-was-set-aside.md); [Merges at an even pace](../even-merges.md) |
-| [after-0.4.0](after-0.4.0.patch) | 72d5279e | Never passed CI. Its manual was ported. | [The work after 0.4.0 that was set aside](../after-0.4.0.md); [A manual of a third of the length](../short-manual.md) |
+| [after-0.4.0](after-0.4.0.patch) | 72d5279e | Never passed CI. Its manual was ported. | [The work after 0.4.0 that was set aside](../after-0.4.0.md); [A gateway packs pipelines onto few threads](../gateway-threads.md); [A manual of a third of the length](../short-manual.md) |
 | [answers-before-a-timeout](answers-before-a-timeout.patch) | 4f5b3c8e | Helps only libraries that give their name and keep their default timeout. | [GO2, GO3, GO4. Three gaps in a gateway's order](../bugs/GO2-GO3-GO4-gaps-in-a-gateways-order.md); [W41. A library's default timeout repeated a pipeline that the gateway held](../bugs/W41-a-default-timeout-repeated-a-pipeline.md) |
 | [backup-votes-first](backup-votes-first.patch) | 5781591 | A trial for shorter pauses. Not kept. | [Why slots paused](../pauses.md) |
 | [beats-by-environment](beats-by-environment.patch) | 6acc4d9a | Switches for trials of batching. | [What packets cost in the rollout mix](../packets.md) |
@@ -23,6 +23,7 @@ Begin a new patch with a line such as `Base: 016d6a7b. Result: No gain.`, and na
 | [direct-writers-at-the-beat](direct-writers-at-the-beat.patch) | 6acc4d9a | Saved a few percent of CPU, and cost 1 to 3 ms. | [What packets cost in the rollout mix](../packets.md) |
 | [every-offer-lacks-room](every-offer-lacks-room.patch) | aa29f936 | Forces a rare path. The checker found nothing. | [H14. A merge disk that debt had filled was never freed by deleting keys](../bugs/H14-deleting-never-frees-a-full-merge-disk.md) |
 | [expand-on-read-workers](expand-on-read-workers.patch) | 628afe93 | No gain that could be measured. | [Restarting in debt](../restart-in-debt.md) |
+| [failover-trace](failover-trace.patch) | cb4e8b2e | A trace of each step of a failover, for measuring only. | [One plan and one budget for moves](../one-plan.md) |
 | [final-check](final-check.patch) | efb2651 | The programs of that check. | [The last check of 0.1.0's promises](../final-check.md) |
 | [huge-pages-ahead](huge-pages-ahead.patch) | 42c29f1a | No gain on an idle machine. | [Page faults in the event loop](../page-faults.md) |
 | [index-at-the-commit](index-at-the-commit.patch) | 6fa6f339 | No gain on owners, and a loss on backups. | [Staged writes](../staged-writes.md) |
@@ -55,3 +56,4 @@ Begin a new patch with a line such as `Base: 016d6a7b. Result: No gain.`, and na
 | [window-of-one-chunk](window-of-one-chunk.patch) | 96651920 | A trial of the window for copies. Not kept. | [A rebuild flooded thin links and never finished](../bugs/RB1-a-rebuild-flooded-thin-links.md) |
 | [write-back-top](write-back-top.patch) | e9fdb89 | A trial of writing the top's files back in pieces. | [Why slots paused](../pauses.md) |
 | [write-cost-trials](write-cost-trials.patch) | 4ec383a4 | The programs of three small trials. | [What is left in the cost and the tail of a write](../write-costs.md) |
+| [write-pacing-trials](write-pacing-trials.patch) | 14a8b98d | One buffer for a frame's records gained nothing, and racing both members gained a tenth of the latency only under heavy noise. | [What is left of a write's cost on owners and backups](../flat-writes.md); [Where a write waits on noisy links](../noisy-links.md) |

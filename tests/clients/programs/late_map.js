@@ -9,7 +9,8 @@ async function keepsOlder(db, key) {
   return results.every(([error]) => !error) && await db.get(key) === 'old';
 }
 
-Promise.all(clients.map((db) => once(db, 'ready'))).then(async () => {
+// Not events.once, which would give up for good at an error that ioredis goes on from.
+Promise.all(clients.map((db) => new Promise((ready) => db.once('ready', ready)))).then(async () => {
   console.log('true');
   const [line] = await once(require('readline').createInterface({ input: process.stdin }), 'line');
   const calls = clients.flatMap((db, n) => line.split(' ').map((tag) => keepsOlder(db, `{${tag}}${n}`).catch(() => false)));
