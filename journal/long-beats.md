@@ -52,6 +52,10 @@ We had expected a third. The wrong guess was that flushes are most of a thin loa
 So wake-ups for clients' packets are most of it, and a read of the mix cost 140 µs. The gateway's rounds
 deal with those. With both, 90,000 writes a second cost 13.3 µs against 17.4, of which the write nodes had 6.95 against 8.9.
 
+With the reads across shards too, a write cost 12.9 µs at 90,000 a second and 6.7 at 300,000, against 15.9 and 6.8 before
+all three. **So the ratio fell from 2.3 to 1.9, and misses its target of 1.5.** Both runs at the higher rate lacked cores, with a
+p50 of over 90 ms, and so had larger batches than a sound cluster has.
+
 ## What was not kept
 
 | Option | Outcome |
