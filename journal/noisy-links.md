@@ -17,7 +17,7 @@ The times are simulated and work takes none, so they show waits alone.
 |---|---|---|---|
 | Before | 20.1 | 22.9 | Not run |
 | A flush does not wait for the last one to cross a link | 17.9 | 21.2 | 28.4 |
-| And the gateway works in rounds, and a slower holder is passed over | 16.8 | Not run | 20.7 |
+| And the gateway works in rounds, and a slower holder is passed over | 16.8 | Not run | 20.6 |
 
 The links add 0.3 ms of their own, so that is about four round trips, with nothing to spare.
 
@@ -30,6 +30,11 @@ when waiting pays.
 **A holder that was slow by under 20 ms was never avoided,** since only a hedge marked it. Replies keep their order, so
 nearly every write waited for some lookup there. Now a holder is passed over for a second once its usual answer takes
 half as long again as another's, and 2 ms more.
+
+The first form of that rule also counted answers of over 20 ms, and went round a holder that it had none to compare with.
+A test with a stuttering owner and two slow links then saw that owner relieved 3 s later. We infer that it took its own
+stalls for its holders' and tried a slower one. Both parts were dropped, so an owner that has asked only one holder lately
+still needs a hedge to leave it.
 
 What is left is three round trips in a row, to the owner, to the holder and to the partner. Each counts at about the
 slowest of its kind in the last few milliseconds. The beat adds 2 ms, and the gateway and the sync about as much each. A

@@ -17,8 +17,9 @@ class HolderPace {
   Instant answered_at() const { return answered_at_; }
   // Whether it has answered lately enough for its usual time to hold.
   bool Timed(Instant now) const { return usual_ > Duration() && now - answered_at_ < kTimedFor; }
-  // Whether it is worth going round, if another takes so long. A pipeline waits for the slowest of its lookups.
-  bool Trails(Duration other) const { return usual_ > other + other / 2 + kLeastLead; }
+  // Whether it is worth going round, after an answer that `took` so long, if another usually takes `other`. A pipeline
+  // waits for the slowest of its lookups.
+  bool Trails(Duration took, Duration other) const { return std::min(took, usual_) > other + other / 2 + kLeastLead; }
 
   void OnAsked(size_t work) { outstanding_ += work; }
   // Every ask ends, with or without an answer.

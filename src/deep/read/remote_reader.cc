@@ -395,8 +395,9 @@ void RemoteReader::OnReply(NodeId node, const Batch& batch, Instant sent_at, Res
       if (other != node && target.pace.Timed(now))
         quickest = std::min(quickest.value_or(Duration::max()), target.pace.usual_answer_time());
     }
-    // With none to compare, going round it is how to time one.
-    if (pace.Trails(quickest.value_or(Duration()))) targets_[node].slow_until = now + kAvoidSlowFor;
+    // A later answer is left to the hedge. It may as well have waited for this node's own loop.
+    if (const Duration took = now - sent_at; quickest && took < kHedgeAfter && pace.Trails(took, *quickest))
+      targets_[node].slow_until = now + kAvoidSlowFor;
   }
   AdvanceLine(node);
   const Error failure = answers ? Error{Code::kUnavailable} : answers.error();
