@@ -60,3 +60,9 @@ eight shards, and each shard at most 64 GB and about 10,000 writes a second in a
 carried on the fleet. Larkspur is at the edge of that rule, so one that expects to grow should choose 1,024.
 
 No shard of 62 GB has been run.
+
+## Clusters with the old default
+
+A cluster that 0.5.0 had created with no `--shards` rolled to this release on its old settings, and kept its 1,024 shards. It
+also kept them when etcd and the controller's folder were then emptied. Its archive filled a cluster of 256 shards, and a
+standby of 256 followed it and took over in a planned switch. Every key was there.

@@ -101,3 +101,13 @@ loop takes the page faults of huge values itself. The test is unchanged.
 A flag in each node's report would say exactly when it flushes, but needs a new message. The controller already knows each
 node's `memtable_bytes` and the size of its tops, also from nodes of 0.5.0. It says that tops spill when the second passes
 the first, and so says nothing of the first 128 MiB or so.
+
+## Tried as a user
+
+At `--memory 256MiB`, with TLS, a gateway, 256 shards and the archive on, eight clients wrote and read values of 16 MB. The
+peaks were 210 MiB on a write node, 186 on a backup and 105 on the merge node. Figures that were too small or too large,
+and budgets that did not fit, were each refused with the reason.
+
+Three things were wrong. The upgrade notes put `memory` in place of `memtable_bytes`, which is under `[settings]`, and the
+node then said only that there is no such setting. It now says where the line belongs. The generator of units missed a quoted
+key and a list of one item, which nodes accept. And status advised more `--memory` where `memtable_bytes` was set.

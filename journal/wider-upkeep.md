@@ -25,3 +25,11 @@ In memory, 2,400 MB on eight holders took 0.8 s and 800 MB had taken 0.3, which 
 
 A purge's merges kept the pace that spreads ordinary merges out, which on a quiet cluster is at its floor. While one runs, only `merge_bytes_per_second` and the spare disk now bound the node's merges.
 The whole command went from 32, 32 and 33 MB/s a merge node to 142, 134 and 138, against a goal of 150. That counts the seconds that its other steps take. Writers' latency beside such a purge was not measured.
+
+## A stall that is not explained
+
+Before these changes, the runbook's test of adding nodes once timed out and once stalled for 70 s, on a machine with over five
+runnable threads for each core. A new backup lacked 245 bytes of one shard, and no log had a warning. Reading the puller, the
+mirror and the publisher showed no path that waits so long. Nor did it recur in over 30 later rounds at 1,024 shards, some on
+one core and some with nodes frozen at random for up to 2 s. So we don't know that it is gone. The test keeps the default
+number of shards, and not a few, so that it can still show.

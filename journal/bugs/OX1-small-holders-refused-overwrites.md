@@ -45,3 +45,25 @@ With the causes mended, 20 of 20 draws passed with or without those two. One of 
 
 `FullCluster.RefusesGrowthAndDeletesItsWayOut/backup` failed 1 of 40 draws. With no write taken, both backups went from full to well and back every 3.5 s, and status was asked in between.
 By reading: a full node drops the last segment of its log, which takes it under the line; it regains its votes, and the new epochs' records take it over again. A full disk must now gain a log segment, or a sixty-fourth of its size, to count as free.
+
+## What it costs to name the disk
+
+Writes could be refused for want of room while no holder called itself full, so status named no disk. A holder near its
+line now counts as full once a write node says that it has refused a write. But a full disk also stops all writes for the
+controller's 3 s of probation, where before some got through.
+
+We overwrote 12 MiB of values in the simulator, with and without that rule. The disks shrank by a third for 4 s, and the table
+has the 15 s that began 5 s after they grew back. Each figure is the mean of five draws.
+
+| Disks, MiB | Writes offered a second | Taken without the rule | Taken with it |
+|---|---|---|---|
+| 27 | 200 | 2,936 | 2,862 |
+| 30 to 36 | 200 | All | All |
+| 27 | Up to 800 | 4,050 | 2,097 |
+| 30 | Up to 800 | 5,277 | 3,966 |
+| 33 | Up to 800 | 6,028 | 5,775 |
+| 36 | Up to 800 | 7,813 | 7,537 |
+
+Before the disks shrank, every draw that refused nothing without the rule took exactly the same writes with it. So a cluster
+that keeps up is left alone, and refusals do not feed themselves. One that is overloaded on disks of little over twice its
+data takes up to half as many writes. A report that only names the disk, and moves no work, would avoid that. It is not built.
