@@ -65,5 +65,5 @@ has the 15 s that began 5 s after they grew back. Each figure is the mean of fiv
 | 36 | Up to 800 | 7,813 | 7,537 |
 
 Before the disks shrank, every draw that refused nothing without the rule took exactly the same writes with it. So a cluster
-that keeps up is left alone, and refusals do not feed themselves. One that is overloaded on disks of little over twice its
+that keeps up is left alone. One that is overloaded on disks of little over twice its
 data takes up to half as many writes. A report that only names the disk, and moves no work, would avoid that. It is not built.
