@@ -68,7 +68,8 @@ the [lists of tags](tag-lists.md), so the two gains are not told apart.
 | One is killed | 1,604 | 532 | 18, 14 |
 
 In the simulator, scans during moves that leave no gap now end with no pause in the moves (`ScanInResize`).
-A trial with 20 million tags did not finish its preload on that machine, so that size is not measured.
+A trial with 20 million tags did not finish its preload on that machine, so that size is not measured
+([why](tag-lists.md#trials)).
 
 ## Links and messages
 
@@ -84,9 +85,36 @@ it is the kernel's. So the next gain is in fewer messages: locating could be ski
 The plan was to drop the roll call and confirm as reads do. By reading, that takes a wait in each shard's leader, 114 on
 each owner for each scan, and a message to each partner. It was not built.
 
+## The lull came back
+
+The pause in the moves was dropped with this change. A later trial in the simulator scanned 1,000 meters that took 2,000
+writes a second, while three write nodes joined 512 shards. Most shards were then sealed with a write in the range under way.
+
+| Slowest scan of two seeds, s | No lull | Lull |
+|---|---|---|
+| Disks of 70 ms | 2.9, 4.5 | 2.7, 2.5 |
+| Disks of 100 ms | 1.9, 2.2 | 1.9, 2.2 |
+| The same, links of 3 ms, and long turns | no answer in 5 s, 3.1 | 2.8, 3.1 |
+
+With disks of up to 20 ms and ten times the writes, no scan took half a second. So the lull is back for the slow case. A scan
+asks for it only after 1.5 s, and only if a change of epoch has failed one of its attempts. Nodes of 0.5.0 ask for it too.
+`ScanInResize.AWideOneIsNotRefusedThoughItsRangeIsWrittenAllTheTime` is the last row. The better cure is for the heir to say
+which of those writes committed, and for the old owner to lay them over its snapshot. That was not built.
+
+## What held
+
+These are local trials, each run once.
+
+| Trial | Result |
+|---|---|
+| Recorded histories on 64 and 256 shards, with kills, freezes, partitions, resizes, purges, wiped and damaged folders, and a salvage | 2.4 million requests, 8,000 of them scans across shards, and no rule broken |
+| A roll from 0.5.0 and `tercet upgrade`, with each `RANGE` compared with a model, beside `tercet probe` | No wrong answer and no error |
+| 3,000 rows that take 30,000 writes a second, on 1,024 shards: the slowest scan in a join, a drain and a kill | 0.45, 0.57 and 0.16 s, against 1.66, 0.66 and 0.23 s before. Both had no error, and the new one had no lull |
+
 ## What is left
 
 - A write in the range that is in doubt at a seal spoils every cut until that shard serves again. A range that takes a
-  tenth of all writes meets one at most moves, and so still needs a gap between them.
+  tenth of all writes meets one at most moves, and so still needs a gap between them. No lull holds the changes of an
+  orderly stop, so on slow disks those may refuse such a scan.
 - A shard that changes twice during one scan fails that attempt.
 - An owner of 0.5.0 fails a scan at any change, as before.

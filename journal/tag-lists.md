@@ -47,3 +47,20 @@ The directory was not profiled under the rollout mix.
 
 A set of hashes can't grow, since the halves that gave the places are gone. A full one is replaced by an empty one of twice
 the size, and writes fill it again.
+
+## Trials
+
+**The directory does not slow a preload.** Four million meters of one key were preloaded into three clusters side by side.
+
+| | Time, s | CPU of the write nodes, s |
+|---|---|---|
+| Before, with the directory open | 114 | 58.8 |
+| After, with it open | 117 | 57.3 |
+| After, with no scan, and so no directory | 116 | 53.5 |
+
+So a new tag costs about 1 us more while scans are asking. The time is the benchmark's: each of its threads keeps 256 meters in flight,
+which is only 256 keys here, and these runs had two threads.
+
+**No tag was missed.** Random `RANGE`s over up to 200,000 keys were compared with a model. The keys had tags, no tags, or odd braces, and some were
+deleted or expired. The trial covered a roll from 0.5.0, the upgrade, kills of each owner, a purge, a new owner with a cache of 1 MiB, a
+new merge node, and a restore. Forty random tags showed in 61 files, and in none once they were deleted and purged.

@@ -14,8 +14,8 @@ atomic snapshot, with one message to each node at each step. The code is in `src
 | Fetch | Beside the check, the snapshots are read and merged, in [steps](#steps). |
 
 The checks are sent only after every owner has cut. If they all pass, no shard's part of the range changed between its
-cut and that moment, so the snapshots are all the state at that moment. An owner that restarted, changed an epoch or forgot
-the cut fails the check. An owner confirms all its epochs with one small message to each node that shares a log with it
+cut and that moment, so the snapshots are all the state at that moment. An owner that restarted or forgot
+the cut fails the check. If an epoch has ended, [its heir must vouch](../scans-outlast-epochs.md). An owner confirms all its epochs with one small message to each node that shares a log with it
 (`log/recovery/roll_call`).
 
 If a narrowed range has fewer than `LIMIT` rows, the scan starts again with a survey for a wider one. A survey that meets very many
@@ -26,7 +26,7 @@ opening links to hundreds does not hold up the node's heartbeats.
 Every attempt costs all owners something. So after one fails, that node's scans go one at a time, with growing pauses, until one succeeds.
 After a cut that an owner answered later than a hold may last, the next cut holds no writes and only watches.
 
-An attempt needs a moment in which no shard changes hands, and the moves of thousands of shards leave none. So a node whose scan has met a move, and is older than
+An attempt fails while a shard is sealed with a write in the range under way, and the moves of thousands of shards may always have such a shard. So a node whose scan has met a move, and is older than
 `request_timeout`, says so in its reports. The controller then begins no change that [can wait](control.md#pace) until the scan has ended. Such a *lull* lasts for at most 4 s, and
 changes keep at least a third of the time. The controller counts them in `control.lull`.
 

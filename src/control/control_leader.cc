@@ -279,6 +279,7 @@ CheckInReply ControlLeader::Hear(Node& node, const CheckIn& check_in) {
   for (const ShardReport& report : check_in.report.shards) {
     knows_more = !shards_.OnReport(node.info().process, report) || knows_more;
   }
+  shards_.NoteScans(node.id(), check_in.report.scan_held_up);
   reply.wants_epochs = !check_in.epochs && (!node.gave_epochs || knows_more);
   const bool needs_map = (stage_ == Stage::kListening && !publisher_.inherited()) || !cluster_.knows_all_nodes;
   if (needs_map && check_in.map_version.term != 0 && now >= ask_for_map_at_) {

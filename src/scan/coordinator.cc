@@ -47,6 +47,10 @@ class ScanCoordinator::Impl {
              std::move(done));
   }
 
+  bool held_up() const {
+    return std::ranges::any_of(scans_, [](const auto& scan) { return scan->held_up(); });
+  }
+
  private:
   enum class Way : uint8_t { kDirect, kRelayed };
 
@@ -106,5 +110,7 @@ void ScanCoordinator::Gather(Query query, AnswerCallback done, Task on_moment) {
 void ScanCoordinator::ReadThroughOwner(ShardId shard, Query query, AnswerCallback done) {
   impl_->ReadThroughOwner({shard, std::move(query)}, std::move(done));
 }
+
+bool ScanCoordinator::held_up() const { return impl_->held_up(); }
 
 }  // namespace tercet

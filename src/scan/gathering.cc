@@ -126,6 +126,10 @@ Result<> Gathering::FindOwners() {
   return {};
 }
 
+bool Gathering::held_up() const {
+  return met_a_move_ && shared_.runtime.Now() - arrived_at_ > shared_.settings.request_timeout;
+}
+
 Result<NodeId> Gathering::SourceOf(ShardId shard) {
   Result<NodeId> owner = OwnerOf(shared_.map, shard);
   return owner && on_backups_ ? BackupOf(shard).value_or(*owner) : owner;
@@ -406,6 +410,7 @@ void Gathering::AskCheckAndFetch() {
       },
       [this](const Party&, Check::Reply reply) {
         written_ = reply.written;
+        met_a_move_ |= written_ && !reply.ended.empty();
         stamped_ = std::max(stamped_, reply.stamped);
         ended_.insert(ended_.end(), reply.ended.begin(), reply.ended.end());
         return written_ ? Fail(Code::kOverloaded, "writes kept landing in the range") : Result<>();
@@ -543,6 +548,7 @@ void Gathering::Retry(Error why) {
   EndAttempt();
   if (why.code == Code::kUnavailable || why.code == Code::kTimeout) shared_.obstacle = why.message;
   if (IsTooLong(last_error_) && !written_ && why.code != Code::kInvalid) setback_ = why.message;
+  met_a_move_ |= IsChangingHands(why);
   last_error_ = std::move(why);
   const bool conflict = std::exchange(written_, false);
   shared_.runtime.Count(conflict ? "scan.conflict" : "scan.retried");

@@ -53,6 +53,9 @@ class Gathering {
   // The deadline runs from now. `done` may destroy this.
   Gathering(Coordination& shared, Query query, Task on_moment, AnswerCallback done);
 
+  // Whether changes of epoch have failed an attempt, and the scan has waited long. It then asks for a lull in them.
+  bool held_up() const;
+
  private:
   using Step = void (Gathering::*)();
   enum class Sizing : uint8_t { kNone, kByTags, kSampled, kSurveyed };
@@ -139,6 +142,7 @@ class Gathering {
   Duration slowest_reply_{};
   Turns::Turn turn_;
   bool written_ = false;
+  bool met_a_move_ = false;
   UnixMs stamped_ = 0;         // The highest time of day that any shard logged during the cut.
   bool holds_stamps_ = false;  // One has expired a key of the page, so from now on they count as writes.
   int steps_left_ = 0;

@@ -26,8 +26,11 @@ inline Duration KeptFor(Duration wish) { return std::clamp<Duration>(wish, 0s, 3
 inline tl::unexpected<Error> TooManyScans() { return Fail(Code::kOverloaded, "a node has too many scans under way"); }
 inline tl::unexpected<Error> Forgotten() { return Fail(Code::kStale, "a node no longer has the scan's snapshot"); }
 
+// Owners of earlier releases say the same.
+inline constexpr const char* kChangingHands = " is changing hands";
 inline tl::unexpected<Error> ChangingHands(ShardId shard) {
-  return Fail(Code::kUnavailable, "shard " + std::to_string(shard) + " is changing hands");
+  return Fail(Code::kUnavailable, "shard " + std::to_string(shard) + kChangingHands);
 }
+inline bool IsChangingHands(const Error& error) { return error.message.ends_with(kChangingHands); }
 
 }  // namespace tercet::scan

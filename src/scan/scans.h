@@ -69,6 +69,8 @@ class ScanCoordinator {
       Query query, AnswerCallback done, Task on_moment = [] {});
   // Reads one shard at its owner, whichever node that is or becomes. Fails as Gather does.
   void ReadThroughOwner(ShardId shard, Query query, AnswerCallback done);
+  // Whether a scan has long been kept from its read view by shards that change hands.
+  bool held_up() const;
 
  private:
   class Impl;

@@ -115,6 +115,29 @@ TEST_F(Pacing, ANewWriteNodeGetsItsShareInTurnsWhileABackupCopiesEverything) {
   EXPECT_LT(Seconds(rig->world.Now() - began), 8);
 }
 
+TEST_F(Pacing, MovesPauseForAScanThatTheyHoldUpUntilItEnds) {
+  Begin();
+  rig->Add("write-4");
+  ASSERT_TRUE(rig->Await([&] { return rig->Owned("write-4") > 0; }, 6s));
+  (*rig)["backup-1"].node->base.scan_held_up = true;
+  rig->world.RunFor(700ms);
+  const uint64_t before = rig->proposals();
+  rig->world.RunFor(2s);
+  EXPECT_EQ(rig->proposals(), before);
+  (*rig)["backup-1"].node->base.scan_held_up = false;
+  EXPECT_TRUE(rig->Await([&] { return rig->proposals() > before; }, 700ms));
+}
+
+TEST_F(Pacing, AScanThatIsHeldUpForGoodStopsNoMoveAndDelaysNoRepair) {
+  Begin({.write = 3, .backup = 1, .backup_copies = 1});
+  (*rig)["write-1"].node->base.scan_held_up = true;
+  rig->world.RunFor(700ms);
+  rig->Kill("backup-1");
+  EXPECT_TRUE(rig->Await([&] { return Votes("backup-1") == 0; }, 2100ms));
+  rig->Add("write-4");
+  EXPECT_TRUE(rig->Await([&] { return rig->Owned("write-4") == 16; }, 30s));
+}
+
 TEST_F(Pacing, TheClusterIsNotHealthyBetweenTurns) {
   Begin();
   rig->Add("write-4");

@@ -71,6 +71,17 @@ TEST_F(TagDirectory, TheStemsOfAShardThatLeftAreInNoScansWay) {
   EXPECT_TRUE(FindsAll({0}));
 }
 
+// A search passes only so many stems that are not of its shards.
+TEST_F(TagDirectory, TheStemsOfAShardThatLeftAreSwept) {
+  constexpr ShardId kEmpty = 4;
+  List({0, kEmpty});
+  directory.Forget(0);
+  const std::vector<ShardId> shards{kEmpty};
+  ASSERT_FALSE(directory.Find(RangeOfPrefix("{"), shards).by_tag);
+  world.RunFor(1s);
+  EXPECT_TRUE(directory.Find(RangeOfPrefix("{"), shards).by_tag);
+}
+
 // Half of the room is taken, so the prints that spare writes a search don't all fit.
 TEST_F(TagDirectory, WritesAreFoundWhateverBecomesOfTheirPrints) {
   List({0});

@@ -88,6 +88,19 @@ TEST_F(ScanOverEpochs, AWriteInDoubtSpoilsTheCut) {
   EXPECT_THAT(Rows(), ElementsAre("{k} = 3:new"));
 }
 
+TEST_F(ScanOverEpochs, AlsoIfItsOwnerStaysAndServesAgainBeforeTheCheck) {
+  first.before_pin = [this] {
+    cluster.world.After(1us, [this] {
+      first.Seal(shard);
+      LeaveInDoubt(key);
+      cluster.Move(shard, first);
+      cluster.DataOf(key)[key] = "new";
+    });
+  };
+  Begin();
+  EXPECT_THAT(Rows(), ElementsAre("{k} = 3:new"));
+}
+
 // The heir may have committed the same record before the check.
 TEST_F(ScanOverEpochs, SoDoesOneThatADeposedOwnerCommitsAfterTheCheck) {
   first.before_confirm = [this] {

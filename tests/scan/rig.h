@@ -132,6 +132,7 @@ class FakeOwner : public ScanHost {
    public:
     Copy(FakeOwner& owner, const Model& data, Query query)
         : owner_(owner), query_(std::move(query)), token_(owner.snapshots) {
+      query_.bundles = false;  // A top's view gives its steps a row for each key.
       for (auto at = data.lower_bound(query_.range->start); at != data.end() && query_.range->Contains(at->first); ++at)
         rows_.Add(at->first, at->second);
     }

@@ -163,7 +163,45 @@ TEST_F(ScanInResize, NoneIsRefusedThoughMovesWouldLeaveNoGapForLongerThanAScanMa
     ASSERT_EQ(scan.found, Values(10, "v"));
   }
   EXPECT_GT(world.counter("scan.outlasted_epoch"), 0);
+  EXPECT_EQ(world.counter("control.lull"), 0);
   EXPECT_TRUE(Succeeded(cluster.AwaitHealthy()));
+}
+
+// Every shard has writes in the range, so most are sealed with one under way.
+TEST_F(ScanInResize, AWideOneIsNotRefusedThoughItsRangeIsWrittenAllTheTime) {
+  constexpr size_t kMeters = 1000;
+  const auto meter = [](size_t number) { return fmt::format("{{m{:04}}}", number); };
+  for (size_t i = 0; i < kMeters; ++i) Put(meter(i), "v");
+  const auto slow = [this] {
+    const std::vector<std::string> nodes = cluster.Nodes();
+    for (const std::string& a : nodes) {
+      cluster.host(a).drive().faults().delay = 100ms;
+      for (const std::string& b : nodes) {
+        if (a < b) world.SlowLink(cluster.host(a), cluster.host(b), {3ms});
+      }
+    }
+  };
+  slow();
+  world.ForceChaos("control.long_turn", true);
+  for (int joins = 0; joins < 3; ++joins) {
+    world.After(2s + joins * 3s, [this, slow] {
+      cluster.Add(Role::kWrite);
+      slow();
+    });
+  }
+  std::deque<Client> writers;
+  for (int i = 0; i < 16; ++i) writers.emplace_back(cluster);
+  Client scanner(cluster);
+  for (const Instant end = world.Now() + 12s; world.Now() < end;) {
+    const Instant began = world.Now();
+    const auto scan = Begin(scanner, Prefix("{m"), "write-1");
+    for (; !scan->has_value() || world.Now() < began + 100ms; world.RunFor(500us))
+      world.random().Pick(writers).Submit(Set(meter(world.random().Below(kMeters)), "v"),
+                                          [](const check::Operation&) {});
+    ASSERT_EQ(scan->value().error, "");
+    EXPECT_EQ(scan->value().found.size(), kMeters);
+  }
+  EXPECT_GT(world.counter("control.lull"), 0);
 }
 
 class ScanInEpochChange : public Script {

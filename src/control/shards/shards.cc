@@ -241,7 +241,10 @@ void Shards::OnFinding(NodeId node) {
   }
 }
 
+void Shards::NoteScans(NodeId node, bool held_up) { lull_.Note(node, held_up, runtime_.Now() + kReportLife); }
+
 void Shards::Tick(Duration commit_p99) {
+  if (lull_.Tick(runtime_.Now())) runtime_.Count("control.lull");
   budget_.Tick(commit_p99, runtime_.Now());
   if (plan_ != nullptr && plan_->version() == model_.version()) plan_suited_at_ = runtime_.Now();
   ReviewAll();
@@ -397,7 +400,8 @@ void Shards::ReviewActive(ShardId id, Shard& shard) {
   } else if (shard.serving()->log_copied && !shard.serving()->replaying) {
     shard.mended_at.reset();
   }
-  if (!Afford(id, *next, priority)) return runtime_.Count("control.change_put_off");
+  if ((priority == Priority::kAtLeisure && lull_.on()) || !Afford(id, *next, priority))
+    return runtime_.Count("control.change_put_off");
   if (unreported) runtime_.Count("control.shard_unreported");
   Propose(id, std::move(*next));
 }

@@ -9,6 +9,7 @@
 #include "control/health/detector.h"
 #include "control/placement/balance.h"
 #include "control/shards/change_budget.h"
+#include "control/shards/lull.h"
 #include "control/shards/publisher.h"
 #include "control/shards/shard.h"
 #include "control/state/metadata_store.h"
@@ -53,6 +54,8 @@ class Shards {
   void OnNodeChanged(NodeId node);
   // The detector has news of the node, which a change may be waiting for.
   void OnFinding(NodeId node);
+  // With each of the node's reports: whether it has a scan that changes of placement hold up.
+  void NoteScans(NodeId node, bool held_up);
   // To be called about ten times a second, with the commit p99 of the slowest owner.
   void Tick(Duration commit_p99);
   // Drains go as this plan says, and wait a little for it to be brought up to date.
@@ -61,7 +64,7 @@ class Shards {
   // Proposes the placement that the fleet now has for the shard. Requires: the shard serves.
   void ProposeAssigned(ShardId id);
   // Whether the node must wait for its turn before a change that no fault forces.
-  bool Busy(NodeId node) const { return !budget_.HasRoom(node, Priority::kAtLeisure, runtime_.Now()); }
+  bool Busy(NodeId node) const { return lull_.on() || !budget_.HasRoom(node, Priority::kAtLeisure, runtime_.Now()); }
   // An operator's word. It is never taken from etcd, so it ends with this leader. One that accepts a loss also ends if
   // another node goes down, since that could widen the loss.
   void Salvage(const std::vector<ShardId>& ids);
@@ -108,6 +111,7 @@ class Shards {
   ChangeBudget budget_{model_};
   const Plan* plan_ = nullptr;
   Instant plan_suited_at_;
+  Lull lull_;
   std::vector<Shard> shards_;
   bool started_ = false;
   bool all_heard_ = false;

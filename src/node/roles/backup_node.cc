@@ -67,6 +67,7 @@ class BackupNode final : public RoleService, public Backend, LogListener, ScanSo
     archiver_.Describe(report.archive);
     report.load.reads = reads_;
     report.load.top_bytes = tops_.bytes();
+    report.scan_held_up = coordinator_.held_up();
     shards_.ForEach([&](ShardId, const BackupShard& shard) {
       report.load.backup_lag_ms = std::max(report.load.backup_lag_ms, static_cast<uint64_t>(shard.lag() / 1ms));
       report.load.backup_backlog += shard.backlog();

@@ -137,6 +137,7 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
     report.load.debt_bytes = budget_.debt_bytes();
     report.load.debt_limit_bytes = node_.settings.debt_limit_bytes;
     report.load.top_bytes = tops_.bytes();
+    report.scan_held_up = coordinator_.held_up();
     report.shards_kept = static_cast<uint32_t>(logs_.ShardsKept().size());
   }
 
