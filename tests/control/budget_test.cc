@@ -163,6 +163,15 @@ TEST_F(Budgeting, PlacesHalveWhileCommitsTakeTwiceAsLongAsBefore) {
   }
 }
 
+TEST_F(Budgeting, PlacesComeBackIfHalvingThemDoesNotHelp) {
+  PassSecond(40ms);
+  for (const int places : {32, 16, 8, 8, 16, 32, 64, 64}) {
+    budget.Spend({}, now);
+    PassSecond(90ms);
+    EXPECT_EQ(budget.places(), places);
+  }
+}
+
 TEST_F(Budgeting, NodesThatHaveGoneLeaveNoTrace) {
   BeginAll(Priority::kSoon);
   for (int i = 0; i < 5; ++i) PassSecond(1ms);

@@ -32,6 +32,7 @@ void FakeNode::See(ShardId shard, const ShardEntry& entry) {
   if (served.epoch < entry.active->epoch) {
     if (!served.HasMember(self_) || served.owner() != self_)
       stage_.replayed_at[shard] = world_.Now() + stage_.replay_time;
+    if (served.members != entry.active->members) stage_.log_copied_at[shard] = world_.Now() + stage_.log_copy_time;
     served = *entry.active;
   }
   for (const Process& holder : entry.active->Holders()) {
@@ -65,7 +66,8 @@ NodeReport FakeNode::Report() {
 }
 
 ShardReport FakeNode::Serving(ShardId shard, const Placement& active) {
-  ShardReport report{.shard = shard, .epoch = active.epoch, .phase = ShardPhase::kServing, .log_copied = true};
+  ShardReport report{.shard = shard, .epoch = active.epoch, .phase = ShardPhase::kServing};
+  report.log_copied = world_.Now() >= stage_.log_copied_at[shard];
   report.highest_epoch = highest_epoch;
   report.debt_bytes = stage_.log_bytes;
   report.replaying = world_.Now() < stage_.replayed_at[shard];

@@ -19,6 +19,8 @@ struct Stage {
   uint64_t log_bytes = 0;  // Of each shard.
   Duration replay_time{};  // For a new owner.
   std::map<ShardId, Instant> replayed_at;
+  Duration log_copy_time{};  // For new members.
+  std::map<ShardId, Instant> log_copied_at;
   std::map<ShardId, uint64_t> writes_per_second;
   std::set<NodeId> lagging;
   std::set<NodeId> dead;

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <random>
 
 #include "control/rig.h"
 
@@ -83,6 +84,83 @@ TEST_P(OnePlan, AJoinOrADrainTakesFewEpochsAndEndsEven) {
 INSTANTIATE_TEST_SUITE_P(Fleets, OnePlan,
                          testing::Values(std::tuple(3, 256, 0), std::tuple(9, 256, 3), std::tuple(18, 256, 0),
                                          std::tuple(18, 256, 3), std::tuple(30, 256, 3), std::tuple(9, 1024, 3)));
+
+// Logs are long in a surge, and commits slow down whether or not anything moves.
+TEST(ASurge, ThatSlowsCommitsDoesNotHoldBackTheNodesThatAreAddedForIt) {
+  Rig rig({.write = 4, .shards = 256});
+  ASSERT_TRUE(rig.AwaitHealthy());
+  const auto commits_take = [&rig](Duration p99) {
+    for (const auto& [name, seat] : rig.seats()) seat.node->base.load.commit_p99_us = p99 / 1us;
+  };
+  rig.stage.log_bytes = 8 * kMiB;
+  rig.stage.log_copy_time = 2s;
+  commits_take(20ms);
+  rig.world.RunFor(6s);
+  const std::array added = {"write-5", "write-6", "write-7", "write-8"};
+  for (const char* name : added) rig.Add(name);
+  rig.world.RunFor(2s);
+  commits_take(80ms);
+  const Instant began = rig.world.Now();
+  const auto carries = [&rig](const char* name) { return rig.Owned(name) >= 29; };
+  while (!std::ranges::all_of(added, carries) && rig.world.Now() - began < 5min) rig.world.RunFor(1s);
+  RecordProperty("seconds", static_cast<int>(Seconds(rig.world.Now() - began)));
+  EXPECT_LT(Seconds(rig.world.Now() - began), 45);
+}
+
+// The parameter is a seed.
+class Upheaval : public testing::TestWithParam<unsigned> {};
+
+TEST_P(Upheaval, JoinsDrainsKillsAndNewLeadersInTheMiddleOfPlansEndEvenAndAtRest) {
+  std::mt19937 random(GetParam());
+  const unsigned zones = GetParam() % 2 * 3;
+  unsigned writers = std::array{6U, 9U, 18U}[GetParam() % 3];
+  Rig rig({.write = writers, .merge = 3, .backup = 3, .shards = 128, .seed = GetParam(), .zones = zones});
+  ASSERT_TRUE(rig.AwaitHealthy());
+  rig.stage.log_bytes = 4 * kMiB;
+  rig.stage.log_copy_time = 300ms;
+  rig.world.RunFor(2s);
+
+  std::vector<std::string> staying;
+  std::vector<std::string> leaving;
+  for (unsigned i = 1; i <= writers; ++i) staying.push_back(fmt::format("write-{}", i));
+  bool killed = false;
+  for (int event = 0; event < 8; ++event, rig.world.RunFor(1ms * (random() % 800))) {
+    const std::string name = staying[random() % staying.size()];
+    const auto kind = random() % 6;
+    if (kind < 2) {
+      rig.Add(staying.emplace_back(fmt::format("write-{}", ++writers)));
+    } else if (kind < 4 && leaving.size() < 2) {
+      std::erase(staying, name);
+      leaving.push_back(name);
+      std::ignore = rig.Remove(name);
+    } else if (kind == 4 && !std::exchange(killed, true)) {
+      rig.Kill(staying.back());
+      rig.world.RunFor(1ms * (random() % 4000));
+      rig.Start(staying.back());
+    } else {
+      rig.StartController(0);
+      ASSERT_TRUE(rig.Await([&] { return rig.Leader().has_value(); }, 15s));
+    }
+  }
+  for (const std::string& name : leaving) {
+    const auto finished = [](const auto& removal) { return removal && removal->finished; };
+    for (int tries = 0; tries < 60 && !finished(rig.Remove(name)); ++tries) rig.world.RunFor(500ms);
+    EXPECT_EQ(rig.Naming(name), 0) << name;
+  }
+  rig.world.RunFor(40s);
+  ASSERT_TRUE(rig.AwaitHealthy());
+  const uint64_t settled = rig.proposals();
+  rig.world.RunFor(10s);
+  rig.StartController(0);
+  rig.world.RunFor(20s);
+  EXPECT_EQ(rig.proposals(), settled);
+  EXPECT_EQ(rig.stage.forks, 0);
+  const double share = 128.0 / static_cast<double>(staying.size());
+  for (const std::string& name : staying)
+    EXPECT_NEAR(static_cast<double>(rig.Owned(name)), share, 2 + share / 10) << name;
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Upheaval, testing::Range(0U, 6U));
 
 }  // namespace
 }  // namespace tercet::test::plan_test

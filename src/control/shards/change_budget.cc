@@ -101,10 +101,13 @@ void ChangeBudget::Tick(Duration commit_p99, Instant now) {
 void ChangeBudget::Adapt(Duration commit_p99, Instant now) {
   adapt_at_ = now + kAdaptEvery;
   if (now >= calm_at_) usual_p99_ = commit_p99;
-  if (commit_p99 > std::max(2 * usual_p99_, kHarmlessP99)) {
-    halvings_ = std::min(halvings_ + 1, kMostHalvings);
-  } else if (halvings_ > 0) {
-    --halvings_;
+  if (commit_p99 <= std::max(2 * usual_p99_, kHarmlessP99)) {
+    if (halvings_ > 0) --halvings_;
+  } else if (halvings_ < kMostHalvings) {
+    ++halvings_;
+  } else {
+    // So few moves are not why commits are slow. A surge may be, and then the moves are its cure.
+    usual_p99_ = commit_p99;
   }
 }
 

@@ -21,7 +21,8 @@ Priority PriorityOf(const ClusterModel& model, const Placement& active);
 // When a change of epoch may begin. Every change is charged here, whatever its cause.
 //
 //  - Those at leisure share a few places in the whole cluster, each until its shard serves and has its log copied. So
-//    they slow down by themselves, whatever is scarce. The places halve while commits take twice as long as usual.
+//    they slow down by themselves, whatever is scarce. The places halve while commits take twice as long as usual,
+//    and come back if that does not help.
 //  - One that can wait at all makes its old and new owner send or replay a log, so it takes a turn on both.
 //  - No owner has thousands under way. It would be too busy to be heard, and its fall would set off thousands more.
 //
