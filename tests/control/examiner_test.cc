@@ -196,6 +196,26 @@ TEST_F(ExaminationOfMany, AReliefThatDoesNotHelpIsTheLastForFiveMinutesWhoeverLe
   EXPECT_EQ(rig.Owned("write-2"), 0);
 }
 
+TEST_F(Examination, AFarNodeThatHarmsNobodyGetsItsShardsBackAfterAStall) {
+  StartClients();
+  VitalsOf("write-1") = {.loop_delay_us = 200'000, .stall_wait_us = 400'000};
+  rig.world.RunFor(5s);
+  ASSERT_EQ(rig.Owned("write-1"), 0);
+  VitalsOf("write-1") = kCalm;
+  SlowLinkOf("write-1", 30ms);
+  rig.world.RunFor(2min);
+  EXPECT_EQ(rig.Owned("write-1"), 16);
+}
+
+TEST_F(Examination, ALinkThatHasLongBeenALittleSlowIsNotCalledALackOfCpu) {
+  StartClients();
+  VitalsOf("write-1").link_delay_us = 45'000;
+  rig["write-1"].node->base.load.commit_p99_us = 70'000;
+  rig.world.RunFor(30s);
+  EXPECT_EQ(rig.Owned("write-1"), 0);
+  EXPECT_EQ(rig.StatusOf("write-1")["ailment"], "slow-link");
+}
+
 // Eight owners on virtual machines, with figures like those of journal/weak-machines.md.
 class StolenCores : public Examination {
  protected:

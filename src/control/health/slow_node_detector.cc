@@ -471,8 +471,14 @@ bool SlowNodeDetector::IsTooWeak(const Patient& patient, const Norm& norm, const
   const Instant now = runtime_.Now();
   Chart& chart = *patient.chart;
   if (patient.node->info().role != Role::kWrite || norm.nodes < 2 || overload_) return false;
-  if (WeakMachine::Lags(patient.delays, norm.delays))
-    chart.lagging_until = now + (chart.duties.benched(now) ? kWorkingIn : kDutyPace.step);
+  if (WeakMachine::Lags(patient.delays, norm.delays)) {
+    // A far node always lags, so that holds its share back only if it has been seen to drag.
+    if (chart.duties.benched(now)) {
+      chart.lagging_until = now + kWorkingIn;
+    } else if (WeakMachine::CauseOf(patient.delays) == HealthFault::kSlowCpu) {
+      chart.lagging_until = now + kDutyPace.step;
+    }
+  }
   if (patient.wait == Duration() || chart.duties.share() == 0) return false;
   const bool excused =
       facts.load > kFairLoad || (now < chart.gaining_until && !facts.relieved && !chart.duties.benched(now));
@@ -555,7 +561,7 @@ void SlowNodeDetector::RationDuties(const Patient& patient, Norm& norm, const st
   if (chart.duties.share() < share) chart.relieved = true;
   if (share == 1 && !chart.duties.full()) ++norm.relieved;
   if (weak) {
-    Blame(diagnosis, HealthFault::kSlowCpu,
+    Blame(diagnosis, WeakMachine::CauseOf(patient.delays),
           fmt::format("its loop and its link have long been late, by {} against {} for its peers",
                       FormatDuration(WeakMachine::LagOf(patient.delays)),
                       FormatDuration(WeakMachine::LagOf(norm.delays))));

@@ -23,6 +23,10 @@ class WeakMachine {
   static bool Lags(const Delays& own, const Delays& usual) {
     return LagOf(own) > std::max<Duration>(kLeastLag, kLagFactor * LagOf(usual));
   }
+  // A node whose loop has next to no part in its lag is far away, or on a bad link.
+  static HealthFault CauseOf(const Delays& own) {
+    return kLagsPerPromptLoop * own.loop < LagOf(own) ? HealthFault::kSlowLink : HealthFault::kSlowCpu;
+  }
   // Whether clients wait longer for it than for its peers, and its lag accounts for that. Where all lag, work is why.
   static bool Drags(const Delays& own, const Delays& usual, Duration wait, Duration usual_wait) {
     return Lags(own, usual) && LagOf(usual) < 2 * kLeastLag &&
@@ -46,6 +50,7 @@ class WeakMachine {
  private:
   static constexpr Duration kLeastLag = 25ms;
   static constexpr int kLagFactor = 3;
+  static constexpr int kLagsPerPromptLoop = 20;
   static constexpr Duration kLeastWait = 100ms;
   // The probes are means, and the wait is a p99.
   static constexpr int kLagsPerWait = 8;
