@@ -45,10 +45,20 @@ Rounding that twentieth down left no slack under 20 shards: a kill among 63 owne
 ## The budget
 
 `ChangeBudget` has all the rules. Changes at leisure share one place for every 16 shards, and at least 16. A place is held until the shard serves and its log is copied.
-The places halve each second while the slowest owner's commit p99 is over twice what it was before the moves, down to an eighth. That rule has only a unit test, and its numbers were not tuned.
+The places halve each second while the slowest owner's commit p99 is over twice what it was before the moves, down to an eighth. Its numbers were not tuned.
+
+**That rule starved the cure for a surge.** It blamed the moves for any rise that came after they began, for as long as they lasted.
+On stand-in nodes, four write nodes joined four with 256 shards, a log took 2 s to copy, and the p99 rose from 20 to 80 ms whatever moved. Two places were left, and the newcomers had their share after 126 s.
+Now a p99 that is still high at an eighth of the places becomes the usual one, so they come back. That takes 20 s.
+Moves that do slow commits by more than twice that new figure are halved again.
 
 The turns of [pace](pace.md) and the bound for each owner stayed, as parts of it. A budget for the cluster alone would put all of a join on the one new node.
 Lulls went, as scans now outlast changes of epoch.
+
+## Plans that are interrupted
+
+`Upheaval` deals eight events less than a second apart: joins, drains, a kill and a return, and new leaders. It has 6 to 18 write nodes, with and without zones.
+In 120 seeds every drain ended, the owners ended even, and nothing moved afterwards, not even under another leader. Six seeds stay as tests.
 
 ## Where a failover's pause goes
 
@@ -81,7 +91,8 @@ At a load average of 200 the same join had a worst second of 137 ms, and the dra
 ## A merge node that joins a cluster in debt
 
 A pipelining client was once seen to fall to ten writes a second just after such a join. In the simulator, with a debt limit of 4 MiB and a merge node whose uplink carries 150 kB/s, a client that had 4,800 writes a second got none for 3 s, from 6 s after the join. It had such a second before the join too.
-The cause was not traced. By reading, `Admission` forgets its drain rate whenever debt falls under 40% of the limit, which a join brings about. If debt then passes 70% before a log is trimmed, it allows only the room that is left in 600 s.
+We suspected `Admission`, which forgets its drain rate whenever debt falls under 40% of the limit. A trace cleared it. One owner trimmed no log for almost 5 s, so its debt went from 25% of the limit to all of it.
+The brake still allowed 170 kB/s or more throughout, and only the limit stopped writes. They went on with the first trim. Why nothing drained was not traced, and the thin uplink is the likely cause.
 
 ## Links
 

@@ -28,6 +28,29 @@ Two first versions failed tests. One blamed a loop that was late with work among
 
 The floors were read off that run's status records. The tests replay figures of that size on stand-in nodes. **It has not run on real machines.** A weak merge node or backup is still only named.
 
+## On real processes
+
+These are local trials, once each, with `tests/support/slowdowns.py`, 64 shards and 3,000 writes a second. One write node of four is slowed, unless the row says otherwise. No answer was wrong.
+
+| Fault | Outcome | Clients' write p99, ms |
+|---|---|---|
+| A round trip of 48 ms | This rule took every shard after 16 s | 105, then 6 |
+| The same of 44 ms | Nothing | 94 to 137 |
+| One node of two: 30 ms, and stopped for 30 ms in 60 | This rule, after 18 s. It still took over when the other was killed, and a restart ended its wait | 127, then 14 |
+| The same for only 8 s, one node of four | Nothing | 130 |
+| Stopped for 140 ms in 200 | The old rule took every shard | 139, then 6 |
+| Stopped for 60 ms in 70, at 40,000 writes a second | The old rule, in two steps | 65, then 14 |
+| Stopped for 110 ms in 150 | The old rule took half, and **this rule never took the rest** | 108, then 103 |
+| Stopped for 70 ms in 100 | Half. After a spell of 8 s they were back in 12 | 72 |
+| All three of three stopped for 70 ms in 100 | Nothing | 77 |
+
+The leader put the wait for that half-relieved node at 83 ms, under the floor of 100. An idle node's commits fit between its stops, so their p99 shows none. We left the floor, since only real machines can say what a lower one costs.
+
+The first row was logged as a lack of CPU. And by reading, a node with a steady round trip of 25 to 50 ms always lags, so it never got back a share that it had lost for any reason. A test on stand-in nodes confirmed that.
+Now a lag that is all in the link is named `slow-link`, and holds a share back only after this rule has taken it.
+
+## Names
+
 The same run logged "is unwell" 113 times for three nodes, as a name lasted 1.5 s and flipped between CPU and link. A name now lasts twice as long each time that it comes back, up to 30 s, and a late loop explains a late link for that time.
 
 ## An overload that stops loops (JU1)
