@@ -28,6 +28,10 @@ const SlotTable::Node* RoutingTable::Find(NodeId node) const { return FindIn(slo
 void RoutingTable::ShunBackups(ShardId shard, Instant now) { notes_[shard].shunned_until = now + kBackupsShunned; }
 
 void RoutingTable::Learn(SlotTable slot_table, uint64_t digest, NodeId source, Instant now) {
+  Merge(std::move(slot_table), digest, source, now, /*behind=*/false);
+}
+
+void RoutingTable::Merge(SlotTable slot_table, uint64_t digest, NodeId source, Instant now, bool behind) {
   if (!std::has_single_bit(slot_table.shards.size()) || slot_table.shards.size() > kSlotCount) return;
   std::ranges::sort(slot_table.nodes, {}, &SlotTable::Node::id);
   if (slot_table.shards.size() != shard_count()) {
@@ -35,7 +39,6 @@ void RoutingTable::Learn(SlotTable slot_table, uint64_t digest, NodeId source, I
                    .shards = std::vector<SlotTable::Shard>(slot_table.shards.size())};
     notes_.assign(shard_count(), {});
   }
-  bool behind = false;
   for (ShardId shard = 0; shard < shard_count(); ++shard) {
     SlotTable::Shard& known = slot_table_.shards[shard];
     SlotTable::Shard& told = slot_table.shards[shard];
@@ -59,22 +62,23 @@ void RoutingTable::Learn(SlotTable slot_table, uint64_t digest, NodeId source, I
   std::ranges::move(slot_table.nodes, std::back_inserter(slot_table_.nodes));
   std::ranges::sort(slot_table_.nodes, {}, &SlotTable::Node::id);
   nodes_digest_ = DigestOfNodes(slot_table_);
-  differs_since_.reset();
+  differs_since_ = behind ? std::optional(differs_since_.value_or(now)) : std::nullopt;
 }
 
 void RoutingTable::Learn(resp::SlotTableStep step, uint64_t digest, NodeId source, Instant now) {
-  const Instant differs_since = differs_since_.value_or(now);
-  if (step.shard_count == shard_count()) {
-    SlotTable told = slot_table_;
-    told.control = step.control;
-    if (!step.nodes.empty()) told.nodes = std::move(step.nodes);
-    for (auto& [shard, entry] : step.changes) {
-      if (shard < shard_count()) told.shards[shard] = std::move(entry);
-    }
-    const uint64_t told_digest = Hash(Encode(told));
-    Learn(std::move(told), told_digest, source, now);
+  if (step.shard_count != shard_count()) {
+    differs_since_ = differs_since_.value_or(now);
+    return;
   }
-  if (digest_ != digest) differs_since_ = differs_since;
+  SlotTable told = slot_table_;
+  told.control = step.control;
+  if (!step.nodes.empty()) told.nodes = std::move(step.nodes);
+  for (auto& [shard, entry] : step.changes) {
+    if (shard < shard_count()) told.shards[shard] = std::move(entry);
+  }
+  // If that is not the node's own table, the node may lack news of the shards that it has left out.
+  const bool behind = Hash(Encode(told)) != digest;
+  Merge(std::move(told), digest, source, now, behind);
 }
 
 std::optional<uint64_t> RoutingTable::NodesKnown(Instant now) const {

@@ -23,7 +23,7 @@ class RoutingTable {
   void Learn(resp::SlotTable slot_table, uint64_t digest, NodeId source, Instant now);
   void Learn(resp::SlotTableStep step, uint64_t digest, NodeId source, Instant now);
   // As link::Hail::nodes_known. A step leaves out what its node has told before, though that may have been passed over
-  // then. So if steps don't soon lead to the node's own table, a whole one is asked for.
+  // then. So if steps don't soon lead to the node's own table, whole ones are asked for until one is taken.
   std::optional<uint64_t> NodesKnown(Instant now) const;
 
   // A backup has refused a read, so for a while the shard's reads go to its owner.
@@ -36,11 +36,14 @@ class RoutingTable {
     Instant shunned_until;
   };
 
+  // A source that is `behind`, or is found to be, only adds to the nodes that are known.
+  void Merge(resp::SlotTable slot_table, uint64_t digest, NodeId source, Instant now, bool behind);
+
   resp::SlotTable slot_table_;
   std::vector<Notes> notes_;
   uint64_t digest_ = 0;
   uint64_t nodes_digest_ = 0;
-  std::optional<Instant> differs_since_;  // From the tables of the nodes that have sent steps.
+  std::optional<Instant> differs_since_;  // From the table of every node that has answered since.
 };
 
 }  // namespace tercet::gateway

@@ -1,6 +1,9 @@
 // What a gateway's links cost while they are idle, or while the map changes, and whom their pacing holds up.
 
+#include "base/codec.h"
+#include "base/hash.h"
 #include "gateway/pacing.h"
+#include "gateway/routing_table.h"
 #include "whole/harness/gateway_script.h"
 
 namespace tercet::whole::gateway_links_test {
@@ -46,6 +49,44 @@ TEST_F(GatewayLinks, AChangeOfTheMapComesAsAStep) {
   ASSERT_TRUE(world.RunUntil([&] { return gateway.counter("gateway.chart_fetched") > fetched; }, 30s));
   EXPECT_LT(gateway.counter("gateway.slot_table_bytes") - bytes, whole / 10);
   UseEveryShard();
+}
+
+// A new node has taken the only shard, and the gateway knows that.
+class SlotTableSteps : public testing::Test {
+ protected:
+  static constexpr NodeId kOld{1};
+  static constexpr NodeId kNew{2};
+
+  SlotTableSteps() {
+    later.nodes.push_back({.id = kNew, .up = true});
+    later.shards[0] = {.epoch = {.number = 2}, .owner = kNew};
+    routing.Learn(later, Hash(Encode(later)), kNew, start);
+  }
+
+  const Instant start{1h};
+  const resp::SlotTable earlier{.nodes = {{.id = kOld, .up = true}},
+                                .shards = {{.epoch = {.number = 1}, .owner = kOld}}};
+  resp::SlotTable later = earlier;
+  gateway::RoutingTable routing;
+};
+
+TEST_F(SlotTableSteps, ANodeThatIsBehindDoesNotMakeTheGatewayForgetAnOwner) {
+  routing.Learn(resp::SlotTableStep{.shard_count = 1, .nodes = earlier.nodes}, Hash(Encode(earlier)), kOld, start);
+  EXPECT_NE(routing.Find(kNew), nullptr);
+}
+
+// Nodes are asked in turn. If whole tables and steps alternated, the owner might be asked only for steps.
+TEST_F(SlotTableSteps, AfterTheMapWentBackWholeTablesComeUntilItsOwnerHasSaidSo) {
+  resp::SlotTable restored = later;
+  restored.shards = earlier.shards;
+  const uint64_t digest = Hash(Encode(restored));
+  routing.Learn(resp::SlotTableStep{.shard_count = 1, .changes = {{0, restored.shards[0]}}}, digest, kNew, start);
+  ASSERT_EQ(routing.NodesKnown(start + 4s), std::nullopt);
+  routing.Learn(restored, digest, kOld, start + 4s);
+  ASSERT_EQ(routing.NodesKnown(start + 5s), std::nullopt);
+  routing.Learn(restored, digest, kNew, start + 5s);
+  EXPECT_EQ(routing.slot_table().shards[0].owner, kOld);
+  EXPECT_NE(routing.NodesKnown(start + 6s), std::nullopt);
 }
 
 TEST(ClientPace, OnlyAClientThatSendsWhileItIsOwedRepliesWaitsForRounds) {
