@@ -81,6 +81,7 @@ TEST_F(GatewayThreads, ClientsThatWaitForEachReplyStayWhereTheyAre) {
 }
 
 TEST_F(GatewayThreads, AStreamThatMovesAllTheTimeKeepsItsOrder) {
+  app.Close();  // Its moves would count too.
   world.ForceChaos("gateway.move", true);
   Stream(1s);
   EXPECT_GT(Moves(), 20);
@@ -107,6 +108,21 @@ TEST_F(GatewayThreads, AWatchHoldsWhileOthersMove) {
   MoveEachOnce();
   guest->Call({"EXEC"});
   EXPECT_EQ(app.Call({"GET", "k"}), "theirs");
+}
+
+TEST_F(GatewayThreads, AConnectionStaysUntilItsWatchAndItsTransactionAreOver) {
+  app.Close();
+  world.RunFor(10ms);
+  for (const auto& [begin, end] :
+       {std::pair<std::vector<std::string>, std::string>{{"WATCH", "k"}, "UNWATCH"}, {{"MULTI"}, "DISCARD"}}) {
+    const uint64_t moves = Moves();
+    ASSERT_EQ(guest->Call(begin), "OK");
+    MoveEachOnce();
+    EXPECT_EQ(Moves(), moves);
+    ASSERT_EQ(guest->Call({end}), "OK");
+    world.RunFor(1ms);
+    EXPECT_EQ(Moves(), moves + 1);
+  }
 }
 
 TEST_F(GatewayThreads, APipelineThatAMoveHasCutIsKnownWhenItComesAgain) {
