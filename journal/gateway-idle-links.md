@@ -31,3 +31,12 @@ A gateway still asks one node for the slot table each second. If that node is si
 A gateway merges tables shard by shard anyway, so a step is merged in the same way. The list of nodes goes only if its digest differs. A step omits what the node told before, though the gateway may have passed that over as stale. So the gateway hashes the result, and asks for a whole table once it has differed from the nodes' for half a second.
 
 **A wrong guess:** that steps would shrink a failover's traffic in a small cluster. With four write nodes, a kill changes most shards, and the steps had 92% of the whole tables' bytes. They pay where a change touches a small part of the map. That was not measured on many nodes.
+
+## What a review found
+
+A step is laid over the gateway's own table, so it hides that its node is behind. That made two faults, neither of which could give a wrong answer.
+
+- A lagging node's list of nodes replaced a newer one, and the gateway forgot an owner until its next fetch. Now a step that does not lead to its node's digest only adds nodes.
+- Any whole table ended the asking for whole tables, even one that was passed over. After etcd went back in time, steps and whole tables could alternate so that the owner, whose word alone counts, sent only steps. Now whole tables come until one is taken.
+
+In a local trial, links rested for 5 s and then a write node was frozen. The next pipeline took 0.64 s, against 0.58 s through a gateway of 0.5.0. With nodes of 0.5.0 it took 0.64 s too. Each is one run, and every count was right.

@@ -51,3 +51,12 @@ At 300,000 a second that machine gave no clear gain: 1.38 and 1.22 µs against 1
 
 - **Two full samples of 10 ms mean a full thread.** On a busy machine one preemption passed for that, and 96 connections made 206 moves in 9 s. A thread must now have computed for 20 ms, or have lacked its core for 150.
 - **Packing again two seconds after a spread is harmless.** With starved threads the cycle repeated, and two runs of four had a write p99 of 152 and 410 ms where the old program had 88 in the same run. The wait now doubles, up to a minute, while spreads follow packings closely.
+
+## What was tried afterwards
+
+**Moves on real threads.** A gateway built with ThreadSanitizer was changed to move every connection every 10 ms. Its clients had torn commands, transactions, watches, changing logins, scans, backup reads, unread replies and `CLIENT KILL`. Meanwhile it was reloaded and stopped, and a write node was killed, once in a cluster of 0.5.0.
+In three runs with about 30,000 moves, no race was reported and no reply was lost or out of order. All 259 repeats of a write whose reply was unread got `-UNCERTAIN`. `CLIENT KILL ID` found no connection five times, but only in the runs with reloads.
+
+**A surge.** From 200,000 to a million writes a second, at a load of 70, the old program took 367,000 and 343,000 in the surge's first second, and this one 383,000 and 356,000. That machine gave no more, so a surge beyond one thread on an idle machine is still untimed.
+
+**The tests.** Thirteen rules of moves and links were each switched off, and eleven made a test fail. Nothing checked that a watch, a transaction, a bar or a doubt keeps a connection where it is, since a move would carry those anyway. The first two now have a test. The test of a stream that moves all the time had counted an idle client's moves.
