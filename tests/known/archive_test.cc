@@ -3,6 +3,7 @@
 #include "cluster/features.h"
 #include "known/promised.h"
 #include "whole/harness/lagging_source_fixture.h"
+#include "whole/harness/script.h"
 
 namespace tercet::whole::archive_test {
 namespace {
@@ -36,6 +37,29 @@ TEST_F(KnownArchiveBeforeEras, SomeShardsAreDownWhileTheClocksLeapAheadAndBack) 
   const auto rows = archive.Export(std::nullopt).value();
   ASSERT_EQ(rows.size(), kShards);
   for (const auto& [key, row] : rows) Promised(row.value.view() == "new", "the archive's seconds end at the leap");
+}
+
+class KnownArchivePowerCut : public Script {
+ protected:
+  KnownArchivePowerCut() : Script({.writes = 3}) {}
+};
+
+TEST_F(KnownArchivePowerCut, ANodeReturnsTenSecondsAfterTheOthers) {
+  ArchiveOperator archive(cluster);
+  ASSERT_TRUE(Succeeded(archive.Start()));
+  Diary diary(cluster, 10);
+  world.RunFor(6s);
+  for (const std::string& name : cluster.Nodes()) cluster.host(name).CutPower();
+  world.RunFor(35s);
+  for (const std::string& name : cluster.Nodes()) {
+    if (name != "merge-1") Start(name);
+  }
+  world.RunFor(Triggered() ? 10s : 0s);
+  Start("merge-1");
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  ASSERT_TRUE(Succeeded(archive.AwaitPresent()));
+  EXPECT_TRUE(Succeeded(diary.CheckAll(archive, 3)));
+  Promised(archive.Times().size() == 1, "the archive has a hole");
 }
 
 }  // namespace

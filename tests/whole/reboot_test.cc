@@ -311,6 +311,32 @@ TEST_P(MergerReboot, ABlankReturnEndsTheWait) {
   ExpectThreeCopiesSoon();
 }
 
+TEST_P(MergerReboot, ANewFileThatRotsOnBothBackupsIsMendedBeforeTheSubstituteLetsItGo) {
+  CutPowerFor(30s);
+  const std::string fresh = Noise(1000);
+  Put(key + "new", fresh);
+  HandOver();
+  const auto rot = [&](const std::string& name) {
+    sim::Drive& drive = cluster.host(name).drive();
+    int sound = 0;
+    for (const auto& [path, content] : drive.Save().files) {
+      if (!path.starts_with("deep/") || content.find(fresh) == std::string::npos) continue;
+      sim::DiskImage image = drive.Save();
+      image.files[path][content.find(fresh)] ^= 1;
+      drive.Restore(image);
+      ++sound;
+    }
+    return sound;
+  };
+  const std::vector<std::string> backups = Names(cluster.PlacementOf(key).backups);
+  for (const std::string& name : backups) ASSERT_EQ(rot(name), 1);
+  Start(absent);
+  ExpectThreeCopiesSoon();
+  world.RunFor(1min);
+  EXPECT_TRUE(Read(key + "new") == Values{fresh});
+  for (const std::string& name : backups) EXPECT_EQ(rot(name), 1) << name;
+}
+
 TEST_P(MergerReboot, GarbageEndsTheWait) {
   CutPowerFor(30s);
   for (int i = 0; i < 3; ++i) Put(key + std::string(i, '+'), value);

@@ -81,6 +81,60 @@ TEST_F(Snapshots, TheShareOfABackupThatStopsIsCheckedByAnother) {
   EXPECT_THAT(archive.ExportSnapshot(*id).value(), testing::SizeIs(8));
 }
 
+TEST_F(Snapshots, TheShareOfABackupThatHangsOnThePlaceIsCheckedByAnother) {
+  ASSERT_TRUE(Succeeded(archive.Start()));
+  sim::Host& other = cluster.host(cluster.NameOf(cluster.PlacementOf(cluster.TagIn(0)).backups.at(1)));
+  // At some of these it has shipped all that the draft needs, and has yet to check it.
+  for (Duration delay = 0ms; delay < 1500ms; delay += 100ms) {
+    const Instant began = world.Now();
+    world.After(delay, [&other] { other.StallPool(Pool::kArchive, true); });
+    ASSERT_TRUE(Succeeded(archive.TakeSnapshot())) << delay / 1ms;
+    EXPECT_LT(world.Now() - began, 20s);
+    world.RunFor(delay);
+    other.StallPool(Pool::kArchive, false);
+    world.RunFor(15s);
+  }
+  EXPECT_GT(world.counter("archive.shares_passed_on"), 0);
+  EXPECT_EQ(archive.Verify(), "");
+}
+
+TEST_F(Snapshots, DamageIsFoundInEveryShareThoughItsCheckerDies) {
+  std::vector<std::string> values;
+  for (ShardId shard = 0; shard < 8; ++shard) Put(cluster.TagIn(shard), values.emplace_back(Noise(100)));
+  HandOver();
+  ASSERT_TRUE(Succeeded(archive.Start()));
+  const auto flip = [this](const std::string& path) {
+    sim::DiskImage image = archive.drive().Save();
+    image.files[path][image.files[path].size() / 2] ^= 1;
+    archive.drive().Restore(image);
+  };
+  for (ShardId shard = 0; shard < 8; ++shard) {
+    const std::string path = ObjectsWith(values[shard], "files/").at(0);
+    const std::string checker = cluster.NameOf(cluster.PlacementOf(cluster.TagIn(shard)).backups.at(0));
+    flip(path);
+    EXPECT_THAT(ErrorOf(archive.TakeSnapshot()), HasSubstr(path + " is damaged"));
+    const uint64_t checked = world.counter("archive.shares_checked");
+    // So the sound share ends first.
+    world.SlowLink(cluster.host("backup-1"), cluster.host("backup-2"), {.delay = 20ms});
+    bool watching = true;
+    std::function<void()> watch = [&] {
+      if (world.counter("archive.shares_checked") > checked) cluster.host(checker).Kill();
+      watching = watching && world.counter("archive.shares_checked") == checked;
+      if (watching) world.After(1ms, watch);
+    };
+    watch();
+    EXPECT_THAT(ErrorOf(archive.TakeSnapshot()), HasSubstr(path + " is damaged"));
+    watching = false;
+    world.RunFor(10ms);
+    world.HealAll();
+    flip(path);
+    Start(checker);
+    ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+    ASSERT_TRUE(Succeeded(archive.AwaitPresent()));
+  }
+  EXPECT_THAT(ObjectsWith("", "snapshots/"), testing::IsEmpty());
+}
+
 TEST_F(Snapshots, OneOutlastsRetentionAndItsDeletionFreesItsRoom) {
   const std::string value = Noise(100 * kKiB);
   Put("in a file", value);

@@ -93,16 +93,28 @@ void Shipper::Describe(ArchiveReport& report) const {
     report.snapshot_progress = {cut_for_, draft_check_->checked_bytes(), draft_check_->file_bytes(), last_restart_};
     if (report.error.empty()) report.error = draft_check_->error();
   }
-  for (const Job job : {Job::kCheck, Job::kLog}) {
-    const std::optional<Instant>& since = jobs_.at(static_cast<size_t>(job)).running_since;
-    if (since && parts_.runtime.Now() - *since > kSilentAfter)
-      report.error = fmt::format("{} has not answered for over {}", parts_.order.place, FormatDuration(kSilentAfter));
-  }
+  if (const Result<> answers = CheckPlaceAnswers(); !answers) report.error = answers.error().message;
   report.foreign = foreign_.has_value();
   if (foreign_) report.error = ForeignHistory(parts_.order.place, *foreign_);
   shards_.ForEach([&report](ShardId, const ShippedShard& shard) {
     if (const std::optional<ArchivedShard> archived = shard.Describe()) report.shards.push_back(*archived);
   });
+}
+
+Result<> Shipper::CheckPlaceAnswers() const {
+  for (const Job job : {Job::kCheck, Job::kLog}) {
+    const std::optional<Instant>& since = jobs_.at(static_cast<size_t>(job)).running_since;
+    if (!since || parts_.runtime.Now() - *since <= kSilentAfter) continue;
+    return Fail(Code::kUnavailable,
+                fmt::format("{} has not answered for over {}", parts_.order.place, FormatDuration(kSilentAfter)));
+  }
+  return {};
+}
+
+// A check that hangs on the place would keep its share for good. Once refused, the share goes to another backup.
+void Shipper::OnAsk(CheckShare share, Responder<CheckShare> respond) {
+  if (const Result<> answers = CheckPlaceAnswers(); !answers) return respond(Fail(answers.error()));
+  checker_.OnAsk(std::move(share), std::move(respond));
 }
 
 bool Shipper::MayBegin(Job job) { return !state(job).running_since && parts_.runtime.Now() >= state(job).not_before; }

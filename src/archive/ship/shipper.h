@@ -45,7 +45,7 @@ class Shipper {
   void OnApplied(const Record& record) {
     if (ShippedShard* shard = shards_.Find(record.shard())) shard->OnApplied(record);
   }
-  void OnAsk(CheckShare share, Responder<CheckShare> respond) { checker_.OnAsk(std::move(share), std::move(respond)); }
+  void OnAsk(CheckShare share, Responder<CheckShare> respond);
   void Describe(ArchiveReport& report) const;
   const Label& label() const { return place_->label(); }
   const FenceWatch& fences() const { return fences_; }
@@ -77,6 +77,8 @@ class Shipper {
   // Whether it has tried for so long that another backup should stand in.
   bool Stalled(Job job) const;
   bool NeedsStandIn() const;
+  // An error if the place has long left a call unanswered.
+  Result<> CheckPlaceAnswers() const;
   void Tick();
   void NoteForeignHistory();
   void NoteIfBehind();
