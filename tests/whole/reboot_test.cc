@@ -269,6 +269,25 @@ class MergerReboot : public Reboot {
     EXPECT_EQ(NodesWith(cluster, 0, *ListedFiles(cluster, 0).begin()).size(), 3U);
     EXPECT_TRUE(Read(key + "new") == Values{"v"});
   }
+  void ExpectRotIsMendedOn(const std::vector<size_t>& backups) {
+    CutPowerFor(30s);
+    const std::string fresh = Noise(1000);
+    Put(key + "new", fresh);
+    HandOver();
+    const std::vector<std::string> names = Names(cluster.PlacementOf(key).backups);
+    const auto damage_sound_copy = [&](size_t backup) {
+      sim::Drive& drive = cluster.host(names.at(backup)).drive();
+      return std::ranges::any_of(drive.Save().files, [&](const auto& file) {
+        return file.first.starts_with("deep/") && drive.Damage(file.first, file.second.find(fresh));
+      });
+    };
+    ASSERT_TRUE(std::ranges::all_of(backups, damage_sound_copy));
+    Start(absent);
+    ExpectThreeCopiesSoon();
+    world.RunFor(1min);
+    EXPECT_TRUE(std::ranges::all_of(backups, damage_sound_copy));
+    EXPECT_TRUE(Read(key + "new") == Values{fresh});
+  }
 
   uint64_t verified_before = 0;
 };
@@ -311,30 +330,23 @@ TEST_P(MergerReboot, ABlankReturnEndsTheWait) {
   ExpectThreeCopiesSoon();
 }
 
-TEST_P(MergerReboot, ANewFileThatRotsOnBothBackupsIsMendedBeforeTheSubstituteLetsItGo) {
+TEST_P(MergerReboot, ANewFileThatRotsOnBothBackupsIsMendedBeforeTheSubstituteLetsItGo) { ExpectRotIsMendedOn({0, 1}); }
+
+// The node that returns pulls from one backup, so only an audit can find the rot on the other.
+TEST_P(MergerReboot, ANewFileThatRotsOnTheFirstBackupIsMended) { ExpectRotIsMendedOn({0}); }
+TEST_P(MergerReboot, ANewFileThatRotsOnTheSecondBackupIsMended) { ExpectRotIsMendedOn({1}); }
+
+// As `tercet verify --without` asks, before the absent node's disk is given up.
+TEST_P(MergerReboot, AVerificationEndsTheWait) {
   CutPowerFor(30s);
-  const std::string fresh = Noise(1000);
-  Put(key + "new", fresh);
-  HandOver();
-  const auto rot = [&](const std::string& name) {
-    sim::Drive& drive = cluster.host(name).drive();
-    int sound = 0;
-    for (const auto& [path, content] : drive.Save().files) {
-      if (!path.starts_with("deep/") || content.find(fresh) == std::string::npos) continue;
-      sim::DiskImage image = drive.Save();
-      image.files[path][content.find(fresh)] ^= 1;
-      drive.Restore(image);
-      ++sound;
-    }
-    return sound;
+  const Address substitute = cluster.AddressOf(cluster.MergerOf(key));
+  const auto ask = [&] {
+    return cluster.Await<VerifyProgress>([&](auto done) { cluster.admin().Verify(substitute, 1, done); }).value();
   };
-  const std::vector<std::string> backups = Names(cluster.PlacementOf(key).backups);
-  for (const std::string& name : backups) ASSERT_EQ(rot(name), 1);
-  Start(absent);
-  ExpectThreeCopiesSoon();
-  world.RunFor(1min);
-  EXPECT_TRUE(Read(key + "new") == Values{fresh});
-  for (const std::string& name : backups) EXPECT_EQ(rot(name), 1) << name;
+  EXPECT_GT(ask().shards_left, 0);
+  world.RunFor(5s);
+  EXPECT_EQ(ask().shards_left, 0);
+  ExpectCopies(3);
 }
 
 TEST_P(MergerReboot, GarbageEndsTheWait) {

@@ -20,7 +20,7 @@ struct DeferralFacts {
   const ShardEntry& entry;
   const std::vector<NodeId>& former_holders;  // Those whose release awaits its audit.
   bool epoch_is_young = false;                // So the map may have yet to show it.
-  // It is the first merger, has never had a whole tree, and no disk or purge needs the old files to be merged soon.
+  // It is the first merger, has never had a whole tree, and no disk, purge or verification needs the old files soon.
   bool is_substitute_at_ease = false;
   uint64_t missing_bytes = 0;
   uint64_t shard_bytes = 0;

@@ -320,7 +320,7 @@ Deferral Mirror::NextDeferral() const {
   DeferralFacts facts{parts_.peers.self(), manifest_epoch_, parts_.map.shards[shard_], audit_.releasing()};
   facts.epoch_is_young = parts_.runtime.Now() < epoch_began_at_ + kMapLagsBy;
   const Erasure::Stage purge = manifest_.erasure.stage;
-  facts.is_substitute_at_ease = merger_ && !trees_.whole_version() && !merger_->Cramped() &&
+  facts.is_substitute_at_ease = merger_ && !trees_.whole_version() && !merger_->Cramped() && !audit_.demanded() &&
                                 (purge == Erasure::Stage::kNone || purge == Erasure::Stage::kDone);
   facts.missing_bytes = missing_files_.bytes();
   if (facts.is_substitute_at_ease) facts.shard_bytes = BytesOf(manifest_);
