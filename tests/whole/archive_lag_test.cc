@@ -6,6 +6,7 @@
 #include "base/calendar.h"
 #include "whole/harness/archive_script.h"
 #include "whole/harness/expect.h"
+#include "whole/harness/two_holes_fixture.h"
 
 namespace tercet::whole::archive_lag_test {
 namespace {
@@ -88,6 +89,11 @@ TEST_F(ArchiveLag, TheLatestSecondOutlastsTheBaseOfAnAbandonedChain) {
   ASSERT_TRUE(Succeeded(CheckLatest()));
   world.RunFor(10s);
   EXPECT_TRUE(Succeeded(CheckLatest()));
+}
+
+TEST_F(TwoHoles, StatusNamesASecondFromBeforeBoth) {
+  EXPECT_EQ(cluster.Status().value().at("archive").at("latest"), FormatTime(archive.Times().back().last));
+  EXPECT_TRUE(LatestOfStatusCanBeRead());
 }
 
 }  // namespace

@@ -41,6 +41,8 @@ auto OtherLabel(const std::string& place) {
                                           place));
 }
 
+RestorePoint StartOf(const ArchivedShard& shard) { return {shard.era, shard.since}; }
+
 }  // namespace
 
 // An order with a wrong signature is dropped. If the secret has only been changed, the nodes bring it back.
@@ -332,6 +334,10 @@ void Archivist::Tick() {
   const bool all_heard = progress_.shards.size() == context_.cluster.shard_count;
   progress_.slowest = all_heard ? RestorePoint{UINT32_MAX} : progress_.inherited_slowest;
   for (const auto& [id, heard] : progress_.shards) progress_.slowest = std::min(progress_.slowest, heard.shard.last());
+  if (!progress_.earlier_chains.empty()) {
+    std::erase_if(progress_.earlier_chains,
+                  [latest = LatestPoint()](const auto& each) { return StartOf(each.second) <= latest; });
+  }
   progress_.cut_off.clear();
   for (const Node* backup : BackupsThatAreUp()) {
     if (!reports_.at(backup->id()).checked) progress_.cut_off.push_back(backup->id());
@@ -403,6 +409,13 @@ void Archivist::OnCheckIn(const CheckIn& check_in, CheckInReply& reply) {
     if (shard.last() < heard.shard.last() && now - heard.at <= kReportCountsFor) continue;
     // A backup that has just taken the chain over has yet to audit it.
     if (shard.since != 0 && shard.since == heard.shard.since) shard.round = std::max(shard.round, heard.shard.round);
+    // A report names only its shard's last hole, while a slower shard may be stuck at a second in an earlier one.
+    if (heard.shard.since != 0 && StartOf(heard.shard) != StartOf(shard))
+      progress_.earlier_chains.emplace(shard.shard, heard.shard);
+    if (shard.since != 0) {
+      for (auto [each, end] = progress_.earlier_chains.equal_range(shard.shard); each != end;)
+        each = StartOf(each->second) >= StartOf(shard) ? progress_.earlier_chains.erase(each) : std::next(each);
+    }
     heard = {shard, now, shard.round == heard.shard.round ? std::min(heard.round_from, shard.last()) : shard.last()};
   }
 }
@@ -460,12 +473,13 @@ std::string Archivist::FirstError() const {
 
 RestorePoint Archivist::LatestPoint() const {
   RestorePoint latest = progress_.slowest;
+  const auto leave_hole = [&latest](const ArchivedShard& shard) {
+    if (shard.since != 0 && latest < StartOf(shard))
+      latest = std::min(latest, {shard.era_before_hole, shard.before_hole});
+  };
   for (RestorePoint tried; std::exchange(tried, latest) != latest;) {
-    for (const auto& [id, heard] : progress_.shards) {
-      const ArchivedShard& shard = heard.shard;
-      if (shard.since != 0 && latest < RestorePoint{shard.era, shard.since})
-        latest = std::min(latest, {shard.era_before_hole, shard.before_hole});
-    }
+    for (const auto& [id, heard] : progress_.shards) leave_hole(heard.shard);
+    for (const auto& [id, shard] : progress_.earlier_chains) leave_hole(shard);
   }
   return latest.second > Since() ? latest : RestorePoint();
 }
