@@ -41,6 +41,12 @@ By arithmetic they would cost the log a tenth of its ceiling, and `Content-MD5` 
 
 The archive grows for as long as the check takes, which by arithmetic is 40 minutes for 20 TB of files on 18 backups. Copies of log from before a purge depend on all shards, so the taker makes them afterwards.
 
+A checker whose calls to the place hung still answered the taker, and so kept its share for good. The snapshot never ended, and nothing was swept. Now a backup refuses shares once the place has been silent for 10 s.
+Damaged files were found in every share, also when a checker was killed, and at each step of a roll from 0.5.0.
+
+Against the mock, a backup's peak through an upload, a slow log and a snapshot was 128 MiB with `--memory=256MiB`, and 211 with 400. That is one run each.
+While the abort of one upload hangs, that backup begins no other. With the mock, which never answers an abort, that held bases back for 80 s.
+
 ## Restores
 
 The command reads ranges of 4 MiB, and two ahead, within 256 MiB. Ranges of 8 MiB would halve the files that fit. When the room is full it reads chunks one by one, and evicts nothing that is in use.

@@ -55,6 +55,15 @@ A new leader knows no former holders. It keeps what the map said until the owner
 
 What is left: if a leader takes over and the node is back before that leader has seen it down, its shards are copied. During the wait the shards' old files have two copies, and status is not healthy.
 
+### A second look
+
+`verify --without` the absent node could not end before the wait did, since the substitute never became whole. A verification now ends the wait.
+
+On real processes every key read back right after a freeze under overwrites, a return with an old disk, a backup's loss during the wait, and a substitute of 0.5.0. Overwrites ended the wait within two seconds. A snapshot and `remove` ended during one, and a purge merged every shard and then waited for the absent node, as it must.
+
+Five rules were taken out in turn. The tests caught the loss of the deferral, of its bound on garbage, and of its clock. None caught an audit that read nothing, so there are now tests of rot on either backup.
+`TheLossOfABackupEndsTheWait` passes without the line for a second failure in `AwaitedMerger`, so that line has no test of its own.
+
 ## Checks
 
 `tests/whole/reboot_test.cc` has each way in which a wait ends. In the sweep, `reboot` takes a backup away about 20 s before the other faults, which may destroy a further disk if status allows it.

@@ -50,6 +50,8 @@ The case that first showed each of these no longer does, or only a part of it. I
 | R67 | [Seeds waited longer after a lost disk than status asked for](R67-seeds-waited-longer-than-status-asked.md) |
 | R74 | [`tercet check` missed two planted faults](R74-the-check-missed-two-planted-faults.md) |
 | R84 | [Five older tests had never been seen to fail](R84-tests-never-seen-to-fail.md) |
+| UK1 | [A power cut broke the archive's chains](UK1-a-power-cut-broke-the-archives-chains.md) |
+| UK2 | [Status named a second in an earlier hole](UK2-status-named-a-second-in-an-earlier-hole.md) |
 | U2 | [A failover takes a write node's debt past its limit](U2-a-failover-passes-the-debt-limit.md) |
 | U3 | [With thousands of shards, a merge node passed the formula for memory](U3-many-shards-pass-the-memory-formula.md) |
 | W22 | [A later write passes one that got `-OVERLOADED`](W22-a-write-passes-an-overloaded-one.md) |

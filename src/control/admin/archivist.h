@@ -51,7 +51,7 @@ class Archivist : public Operation {
   struct Progress {
     std::map<ShardId, Heard> shards;
     std::multimap<ShardId, ArchivedShard> earlier_chains;  // Those that begin after the latest point.
-    UnixMs inherited_until = 0;      // From an earlier leader, by way of the nodes.
+    UnixMs inherited_until = 0;                            // From an earlier leader, by way of the nodes.
     UnixMs first = UINT64_MAX;       // The earliest second of the run. It precedes the order if clocks were set back.
     UnixMs until = 0;                // The least of all shards.
     RestorePoint inherited_slowest;  // The same two, but by era first.

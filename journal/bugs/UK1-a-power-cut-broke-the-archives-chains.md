@@ -1,4 +1,4 @@
-# A power cut broke the archive's chains
+# UK1: A power cut broke the archive's chains
 
 Area: archive. Kind: bug. State: fixed in part.
 
@@ -13,6 +13,8 @@ In the simulator one node that came 2 s late broke every chain, and one that cam
 
 **Other ways.** Logging the wall clocks' guess would give wrong seconds exactly when the doubt is right. Waiting until the doubt ends would stop writes for as long as the cut lasted, if one node stays down.
 
+**What the wait costs.** In local trials, writes paused for no longer than before after a failover, a node's restart, a restart of all write nodes, or a stop of all for 12 s. If one node stayed down after that stop, they came 5 s later.
+
 **What is left.** A node that is over 5 s late still leaves a hole if writes are taken meanwhile. Starting the gateways last avoids that.
 
-**Test.** `ArchivePowerCut.UnderLoadLeavesNoHole`, which failed before the fix with a node 2 s late.
+**Test.** `ArchivePowerCut.UnderLoadLeavesNoHole`, which failed before the fix with a node 2 s late. `tests/known/test_archive.py` has one that is 10 s late.
