@@ -101,6 +101,10 @@ asks for it only after 1.5 s, and only if a change of epoch has failed one of it
 `ScanInResize.AWideOneIsNotRefusedThoughItsRangeIsWrittenAllTheTime` is the last row. The better cure is for the heir to say
 which of those writes committed, and for the old owner to lay them over its snapshot. That was not built.
 
+No lull holds the changes of an orderly stop. With 2,048 shards and disks of 100 ms, a scan of a written range was refused
+after 6 s with each of three seeds. In a lull those changes now get the places of a failover again, and it is answered
+in 4.6 to 4.9 s (`ScanInOrderlyStop.IsAnsweredThoughItsRangeIsWrittenToo`).
+
 ## What held
 
 These are local trials, each run once.
@@ -108,13 +112,13 @@ These are local trials, each run once.
 | Trial | Result |
 |---|---|
 | Recorded histories on 64 and 256 shards, with kills, freezes, partitions, resizes, purges, wiped and damaged folders, and a salvage | 2.4 million requests, 8,000 of them scans across shards, and no rule broken |
+| 400 seeds of the simulator with kills, pauses, deposed owners, joins, removals and slow disks | None failed. An heir vouched in 227, and a replay was spared in 134 |
 | A roll from 0.5.0 and `tercet upgrade`, with each `RANGE` compared with a model, beside `tercet probe` | No wrong answer and no error |
 | 3,000 rows that take 30,000 writes a second, on 1,024 shards: the slowest scan in a join, a drain and a kill | 0.45, 0.57 and 0.16 s, against 1.66, 0.66 and 0.23 s before. Both had no error, and the new one had no lull |
 
 ## What is left
 
 - A write in the range that is in doubt at a seal spoils every cut until that shard serves again. A range that takes a
-  tenth of all writes meets one at most moves, and so still needs a gap between them. No lull holds the changes of an
-  orderly stop, so on slow disks those may refuse such a scan.
+  tenth of all writes meets one at most moves, and so still needs a gap between them. If the changes under way take over 4 s, it is refused.
 - A shard that changes twice during one scan fails that attempt.
 - An owner of 0.5.0 fails a scan at any change, as before.

@@ -79,5 +79,22 @@ TEST_F(ScanInOrderlyStop, IsAnsweredThoughDisksAreSlow) {
     ASSERT_THAT(scanner.Call({"PREFIX", "{m"}), testing::StartsWith("["));
 }
 
+// Some shard is then always sealed with a write in the range under way, until the stop has ended.
+TEST_F(ScanInOrderlyStop, IsAnsweredThoughItsRangeIsWrittenToo) {
+  for (const std::string& name : cluster.Nodes()) cluster.host(name).drive().faults().delay = 100ms;
+  PlainClient scanner(cluster, world.AddHost("scanner").Boot(), cluster.AddressOf("write-1"));
+  const Instant end = world.Now() + 10s;
+  Lifetime life;
+  std::function<void()> write = [&] {
+    client.Submit(Set(fmt::format("{{m{}}}", world.random().Below(200)), "v"), [](const check::Operation&) {});
+    world.After(2ms, life.Bind(write));
+  };
+  write();
+  world.RunFor(1s);
+  cluster.Stop("write-2");
+  for (; world.Now() < end; world.RunFor(100ms))
+    ASSERT_THAT(scanner.Call({"PREFIX", "{m"}), testing::StartsWith("["));
+}
+
 }  // namespace
 }  // namespace tercet::whole::long_scan_test

@@ -50,7 +50,8 @@ bool ChangeBudget::HasRoom(NodeId owner, Priority priority, Instant now) const {
   if (found == accounts_.end()) return true;
   const Account& account = found->second;
   const auto free = [&](Priority lane) { return account.turns_end[static_cast<size_t>(lane)] <= now + kLead; };
-  return account.opening.size() < kMostOpening[static_cast<size_t>(priority)] &&
+  const Priority width = hurried_ && priority == Priority::kSoon ? Priority::kNow : priority;
+  return account.opening.size() < kMostOpening[static_cast<size_t>(width)] &&
          (priority == Priority::kNow || (free(priority) && free(Priority::kSoon)));
 }
 

@@ -49,6 +49,8 @@ class ChangeBudget {
   void Finish(ShardId shard);
   // To be called about ten times a second, with the commit p99 of the slowest owner.
   void Tick(Duration commit_p99, Instant now);
+  // Changes that can't wait for a scan which they hold up get out of its way sooner, by as many places as a fault has.
+  void Hurry(bool on) { hurried_ = on; }
 
   size_t places() const;
   size_t nodes_remembered() const { return accounts_.size(); }
@@ -66,6 +68,7 @@ class ChangeBudget {
   std::map<ShardId, NodeId> opened_by_;
   std::map<ShardId, Instant> at_leisure_;
   unsigned halvings_ = 0;
+  bool hurried_ = false;
   Duration usual_p99_{};
   Instant calm_at_;  // From then on, no change can be why commits are slow.
   Instant adapt_at_;

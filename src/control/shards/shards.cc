@@ -245,6 +245,7 @@ void Shards::NoteScans(NodeId node, bool held_up) { lull_.Note(node, held_up, ru
 
 void Shards::Tick(Duration commit_p99) {
   if (lull_.Tick(runtime_.Now())) runtime_.Count("control.lull");
+  budget_.Hurry(lull_.on());
   budget_.Tick(commit_p99, runtime_.Now());
   if (plan_ != nullptr && plan_->version() == model_.version()) plan_suited_at_ = runtime_.Now();
   ReviewAll();
