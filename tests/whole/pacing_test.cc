@@ -115,6 +115,22 @@ TEST_F(LongBeats, EndOnceCommitsUseUpTheBudget) {
   EXPECT_EQ(world.counter("write.long_beats"), long_beats);
 }
 
+TEST_F(LongBeats, DoNotPassForSlowCommits) {
+  const auto delay_disks = [this](Duration delay) {
+    for (const std::string& name : cluster.Nodes()) cluster.host(name).drive().faults().delay = delay;
+  };
+  Stream(3500ms);
+  const uint64_t long_beats = world.counter("write.long_beats");
+  for (int i = 0; i < 20; ++i) {
+    delay_disks(5ms);
+    Stream(12ms);
+    delay_disks(0ms);
+    ASSERT_LT(Stream(288ms), 25ms);
+  }
+  ASSERT_GT(world.counter("write.long_beats") - long_beats, 6s / 15ms);
+  EXPECT_EQ(cluster.Status().value().at("bottleneck"), "None: every role keeps up.");
+}
+
 TEST_F(LongBeats, DoNotSlowALoneClientBesideTheStream) {
   Stream(3500ms);
   ASSERT_GT(world.counter("write.long_beats"), 0U);

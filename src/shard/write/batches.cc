@@ -59,6 +59,7 @@ void Batches::Flush() {
   in_log_.push_back({.record = record,
                      .entries = record.batch().substr(stamp.size()),
                      .opened = context_.group_commit.began(),
+                     .timed_from = context_.group_commit.timed_from(),
                      .tickets = std::move(open->tickets),
                      .index = std::move(open->index),
                      .timed = std::exchange(timed_, false),
@@ -115,7 +116,7 @@ void Batches::OnCommitted(const Record& record) {
   stalled_ = false;
   Settle(batch);
   Acknowledge(batch);
-  context_.traffic.OnCommitted(batch.tickets.size(), batch.opened, context_.node.runtime);
+  context_.traffic.OnCommitted(batch.tickets.size(), batch.timed_from, context_.node.runtime);
   writes_ += batch.tickets.size();
   write_bytes_ += batch.entries.size();
   context_.totals.writes += batch.tickets.size();

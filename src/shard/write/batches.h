@@ -72,6 +72,7 @@ class Batches {
     Record record;
     std::string_view entries;  // In the record.
     Instant opened;
+    Instant timed_from;  // As in GroupCommit.
     Tickets tickets;
     PlaceIndex index;
     std::optional<Instant> moved_at;  // When its record, a large one, was last seen on its way.

@@ -51,6 +51,9 @@ class GroupCommit {
   Duration beat() const { return pacer_.beat(); }
   // When the first write since the last flush came.
   Instant began() const { return began_; }
+  // What their reported latency counts from. Few of them wait for all of a long beat, and the BeatPacer reckons with
+  // half. Charged with the whole, an owner that keeps to its budget would show slow commits.
+  Instant timed_from() const { return began_ + (beat_ - kFlushBeat) / 2; }
 
  private:
   enum class Awaits : uint8_t { kWrite, kDueTime, kCommit, kTurnEnd };

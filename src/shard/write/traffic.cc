@@ -13,10 +13,11 @@ constexpr uint64_t kMostUntimedWrites = 32;
 }  // namespace
 
 // The small batches of one flush mostly commit together, so one reading of the clock serves several.
-void Traffic::OnCommitted(uint64_t writes, Instant opened, Runtime& runtime) {
+void Traffic::OnCommitted(uint64_t writes, Instant since, Runtime& runtime) {
   untimed_writes_ += writes;
-  if (std::exchange(timed_opened_, opened) != opened || untimed_writes_ >= kMostUntimedWrites) {
-    bucket_ = std::min(static_cast<size_t>(4 * std::log2(1 + Seconds(runtime.Now() - opened) * 1e6)), kBuckets - 1);
+  if (std::exchange(timed_since_, since) != since || untimed_writes_ >= kMostUntimedWrites) {
+    const Duration took = std::max(runtime.Now() - since, Duration());
+    bucket_ = std::min(static_cast<size_t>(4 * std::log2(1 + Seconds(took) * 1e6)), kBuckets - 1);
     untimed_writes_ = 0;
   }
   latencies_[bucket_] += writes;

@@ -15,7 +15,7 @@ class Traffic {
   void OnWrite(std::string_view key) {
     if (++writes_ % kSampleEvery == 0) hot_tags_.Sample(key, kSampleEvery);
   }
-  void OnCommitted(uint64_t writes, Instant opened, Runtime& runtime);
+  void OnCommitted(uint64_t writes, Instant since, Runtime& runtime);
   // Closes the period that Describe speaks of.
   void EndPeriod(Duration length);
   void Describe(NodeLoad& load) const;
@@ -26,7 +26,7 @@ class Traffic {
 
   uint64_t writes_ = 0;
   std::array<uint64_t, kBuckets> latencies_{};
-  Instant timed_opened_;  // Of the last batch that was timed.
+  Instant timed_since_;  // Of the last batch that was timed.
   size_t bucket_ = 0;
   uint64_t untimed_writes_ = 0;
   HotTags hot_tags_{&HotTag::writes_per_second};
