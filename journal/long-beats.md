@@ -64,3 +64,36 @@ p50 of over 90 ms, and so had larger batches than a sound cluster has.
 | A beat of 16 ms | Only reasoned. At 12 ms the p99 was already 19 to 23. |
 | Lengthen a wait while writes keep arriving in it | Only reasoned. It needs no trials, but a gateway that sends in rounds looks like a client that has run dry. |
 | Tell waiting clients by whether they send while an earlier write is uncommitted | Only reasoned. A gateway sends just before the beat, when all has committed, so every client would seem to wait. |
+
+## A second look
+
+A model that had not written this tried it in the simulator, with a gateway, three owners and 12,500 writes a second.
+Each case ran once.
+
+| Case | The stream's worst p99 in any half second, ms | Other clients' calls |
+|---|---|---|
+| The stream alone | 16.0 | |
+| Beside it, a client that waits for each reply | 16.1 | p50 4.0 ms |
+| A client that sends two writes and waits | 14.9 | p50 11.9 ms, which is the price named above |
+| One that sends twenty and waits | 14.7 | p50 4.1 ms |
+| One owner's wall clock steps back and forth, by up to 0.9 s | 16.6 | |
+| Every host's packets are delayed by 0.5, 1 and then 2 ms | 20.1, 20.5, 24.8 | |
+| No stream, but 300 writes in flight. The owners' clocks are 205 ms apart | | 6% fewer than with clocks that agree. No owner stayed at a long beat |
+
+**Status took a long beat for slow commits.** An owner reported each write's latency from the first write of its flush,
+and rounded it up by as much as a fifth. With disks that stalled for 5 ms now and then, clients saw a p99 of 21 ms, the
+owner reported 27.6, and status named commits of over 25 ms as the bottleneck. The same figure halves the places for
+moves. The report now leaves out half of what a long beat adds to the short one, much as the pacer does, and
+`LongBeats.DoNotPassForSlowCommits` holds that. So a calm stream's reported p99 is up to 4 ms under that of its slowest
+writes. The judge of slow nodes begins at 100 ms, so by its code a beat can't mislead it.
+
+**Random seeds never reach a long beat,** since their load is too thin. So a trial build forced every flush onto a beat of
+12 ms, without waiting for any commit, and ran 200 seeds with the commit checker. No write was acknowledged before two
+machines had synced it, and no read was wrong. The same held for 300 seeds of the plain build.
+
+One forced seed failed all the same, with "a write was left uncertain before the gateway's deadline". In an outage the
+gateway had closed a connection. By the counters and the timing, that was `WholeCall::MustClose`, which protects go-redis 5.
+The checker has no excuse for that close, so a plain seed could fail in this way too. That was left as it is.
+
+Each test of `LongBeats` and `NoisyLinks` was seen to fail with its rule taken out. `WriteQueue::Judge` and
+`WriteDeadlines` were compared with the old code branch by branch, and give the same refusals in the same order.

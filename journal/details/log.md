@@ -28,7 +28,7 @@ record at once. The others get it after its commit, and can apply it as it arriv
 A third member syncs committed records within 16 ms, and says so within 16 more.
 One frame carries the records and acknowledgements of all shards. A node with more than 128 shards does their routine chores in turns, every 100 to 400 ms.
 
-Under a steady stream, owners append at a beat of 4 ms by the wall clock. Such a record is synced no sooner than 1 ms after the beat, so that a node syncs its own records together with
+Under a steady stream, owners append at a beat of 4, 8 or 12 ms by the wall clock. Such a record is synced no sooner than 1 ms after the beat, so that a node syncs its own records together with
 those of other owners. Clocks that disagree cost only time.
 
 ### Confirming reads

@@ -51,11 +51,12 @@ With many threads a client's bounds are lower, so that none is above an eighth o
    `resp/connection/pipeline` gives the replies in order. A plain write has only a place in that connection's ring, and no object of its own.
 
 A flush costs as much as hundreds of writes. So it comes when the writes are due and the last flush has committed, or else when they have waited too long.
+A stream does not wait for that commit if the owner's own log has synced the last flush and its loop is on time.
 
 | Traffic | Its writes are due | They wait at most |
 |---|---|---|
 | Clients that wait for their replies | At once | 4 ms |
-| A stream: the last flush had 256 writes, or trials show that waiting does not slow the arrivals | At the next beat of 4 ms | 12 ms |
+| A stream: the last flush had 256 writes, or trials show that waiting does not slow the arrivals | At the next [beat of 4, 8 or 12 ms](../long-beats.md) | 12 ms |
 | A stream over 256 shards or more, with under three writes for each | Up to two beats later | 12 ms |
 
 A conditional write, a counter, `DEL` and `MULTI` go in the same stream, and log plain results. Each is decided as it
