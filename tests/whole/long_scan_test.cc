@@ -92,8 +92,7 @@ TEST_F(ScanInOrderlyStop, IsAnsweredThoughItsRangeIsWrittenToo) {
   write();
   world.RunFor(1s);
   cluster.Stop("write-2");
-  for (; world.Now() < end; world.RunFor(100ms))
-    ASSERT_THAT(scanner.Call({"PREFIX", "{m"}), testing::StartsWith("["));
+  for (; world.Now() < end; world.RunFor(100ms)) ASSERT_THAT(scanner.Call({"PREFIX", "{m"}), testing::StartsWith("["));
 }
 
 }  // namespace
