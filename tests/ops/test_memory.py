@@ -86,6 +86,29 @@ def test_a_backup_that_takes_nothing_costs_only_the_backlogs(tmp_path, monkeypat
                               {"write": PEER_BACKLOG, "backup": DISK_BACKLOG + MEMTABLE_BACKLOG})
 
 
+def test_gets_that_nobody_confirms_hold_few_values(tmp_path):
+    settings = {"memtable_bytes": 32 * MIB, "cache_bytes": 16 * MIB}
+    connections, depth = 16, 4000
+    with Cluster(tmp_path / "cluster", settings, shards=1, write=1, merge=1, backup=1) as cluster:
+        client = redis.Redis(cluster.host, cluster.port)
+        client.set("k", os.urandom(20_000))
+
+        def refusals(_):
+            pipeline = client.pipeline(transaction=False)
+            for _ in range(depth):
+                pipeline.get("k")
+            return sum(isinstance(reply, redis.RedisError) for reply in pipeline.execute(raise_on_error=False))
+
+        for name in ("merge-1", "backup-1"):
+            cluster.pause(name)
+        with ThreadPoolExecutor(connections) as pool:
+            refused = sum(pool.map(refusals, range(connections)))
+        for name in ("merge-1", "backup-1"):
+            cluster.resume(name)
+        assert refused == connections * depth
+        assert_within_formula(cluster, settings, connections * depth * 256)
+
+
 @pytest.mark.parametrize("distinct_keys", [100, 4_000_000])
 def test_memtables_of_tiny_writes(tmp_path, distinct_keys):
     settings = {"memtable_bytes": 128 * MIB, "cache_bytes": MIB}

@@ -132,6 +132,37 @@ TEST_F(ReadsAcrossShards, ARowThatChangedTwoHandOffsAgoIsNotKept) {
   EXPECT_EQ(Call({"GET", "{k}a"}), "new");
 }
 
+TEST_F(ReadsAcrossShards, ACachedRowEndsWithARangeDeletionOrItsExpiry) {
+  ASSERT_EQ(Send({{"MSET", "{k}a1", "1", "{k}b", "2"}, {"SET", "{k}c", "3", "EX", "30"}}).back(), "OK");
+  HandOver();
+  ASSERT_EQ(Call({"MGET", "{k}a1", "{k}b", "{k}c"}), "1 2 3");
+  ASSERT_EQ(Call({"DELPREFIX", "{k}a"}), ":1");
+  HandOver();
+  EXPECT_EQ(Call({"MGET", "{k}a1", "{k}b", "{k}c"}), "(nil) 2 3");
+  world.RunFor(30s);
+  EXPECT_EQ(Call({"GET", "{k}c"}), "(nil)");
+}
+
+TEST_F(ReadsAcrossShards, APipelineOfLargeGetsLearnsTheirSizesFirst) {
+  const std::string value(100 * kKiB, 'v');
+  ASSERT_EQ(Call({"SET", "k", value}), "OK");
+  HandOver();
+  world.ForceChaos("deep.ask_by_query", true);
+  EXPECT_TRUE(Call({"GET", "k"}) == value);
+  EXPECT_EQ(world.counter("resp.read_lacked_room"), 0U);
+  EXPECT_TRUE(Send(std::vector<Command>(32, {"GET", "k"})) == std::vector<std::string>(32, value));
+  EXPECT_GE(world.counter("resp.read_lacked_room"), 16U);
+}
+
+TEST_F(ReadsAcrossShards, OnlyTheReadThatIsTooLargeAloneIsRefused) {
+  ASSERT_EQ(Call({"MSET", "{k}small", "1", "{k}large", std::string(3 * kMiB, 'v')}), "OK");
+  HandOver();
+  Command too_large(1 + 32, "{k}large");
+  too_large.front() = "MGET";
+  EXPECT_THAT(Send({{"GET", "{k}small"}, too_large, {"MGET", "{k}small", "{k}none"}, {"STRLEN", "{k}large"}}),
+              testing::ElementsAre("1", testing::HasSubstr("64 MiB"), "1 (nil)", ":3145728"));
+}
+
 TEST_F(ReadsAcrossShards, AMetersRowsInTheTopAreLaidOverItsBundle) {
   ASSERT_EQ(Call({"MSET", "{k}b", "1", "{k}d", "2", "{k}f", "3", "{k}h", "4"}), "OK");
   HandOver();

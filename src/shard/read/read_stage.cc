@@ -11,6 +11,8 @@ namespace {
 
 // The values that one group of keys may take from memory. A GET past that learns only the size of its value.
 constexpr uint64_t kGroupRoom = 2 * kSmallRoom;
+// Likewise from the deep levels, in equal shares. Else a pipeline would fetch far more than its client has room for.
+constexpr uint64_t kGroupDeepRoom = 4 * kSmallRoom;
 constexpr uint64_t kMostExpandedBytes = 64 * kKiB;  // A larger value may want a worker.
 constexpr size_t kRecordsAhead = 4;                 // To prefetch.
 constexpr size_t kKeptRecords = 256;
@@ -74,7 +76,7 @@ class alignas(kCacheLineBytes) ReadStage::Read final : public deep::KeyAsker, pu
   Top* TopToRead() { return !is_get_ && wants_values() && stage_.memory_.full() ? nullptr : shard_->TopToRead(least_); }
 
   // Takes what memory has of its keys. It calls nothing that could use the row cache, in which they may lie.
-  void Take(Top& top, std::span<const Sought> found, Values& values) {
+  void Take(Top& top, std::span<const Sought> found, Values& values, uint32_t deep_share) {
     epoch_ = shard_->read_queue().epoch();
     ask.newest = top.applied();
     ask.room = static_cast<uint32_t>(is_get_ ? kSmallRoom : more_->query.room);
@@ -97,13 +99,13 @@ class alignas(kCacheLineBytes) ReadStage::Read final : public deep::KeyAsker, pu
     progress_ = Progress::kAsking;
     ask.shard = shard_->id();
     ask.oldest = top.floor();
-    ask.room = std::max(ask.room, 1U);
+    ask.room = is_get_ ? std::min(ask.room, deep_share) : std::max(ask.room, 1U);
     if (!is_get_) NameDeepKeys();
   }
 
   // After Take.
   void GoOn() {
-    if (progress_ == Progress::kStuck) return StartAgain();
+    if (progress_ == Progress::kStuck || HoldsTooMuchToWait()) return StartAgain();
     if (progress_ == Progress::kAsking) {
       awaits_deep_ = true;
       stage_.askers_.push_back(this);
@@ -269,6 +271,11 @@ class alignas(kCacheLineBytes) ReadStage::Read final : public deep::KeyAsker, pu
     stage_.memory_.early_bytes += bytes;
   }
 
+  // The shard's queue then gets the confirmation first.
+  bool HoldsTooMuchToWait() const {
+    return !confirmed_ && has_rows_ && more_->held_bytes > 0 && stage_.memory_.full();
+  }
+
   void NameDeepKeys() {
     const Query& query = more_->query;
     char* const start = RoomForKeys(query.keys.bytes() + 2 * kMostNumberBytes * query.keys.size());
@@ -294,10 +301,8 @@ class alignas(kCacheLineBytes) ReadStage::Read final : public deep::KeyAsker, pu
       stage_.runtime_.Count("read.answer_outlived_epoch");
       return StartAgain();
     }
-    if (!confirmed_) {
-      if (has_rows_ && more_->held_bytes > 0 && stage_.memory_.full()) StartAgain();
-      return;
-    }
+    if (HoldsTooMuchToWait()) return StartAgain();
+    if (!confirmed_) return;
     Answer answer{{}, ask.newest, time().measured, wall_};
     ShardTime due{.wall = expires_at_};
     if (!given_) {
@@ -470,9 +475,10 @@ std::span<ReadStage::Read* const> ReadStage::SeekGroup(std::span<Read* const> re
 
   std::span<const Sought> found(group.data(), group.size());
   Values values{kGroupRoom};
+  const auto deep_share = static_cast<uint32_t>(kGroupDeepRoom / members.size());
   for (const auto& [read, top] : members) {
     if (top == nullptr) continue;
-    read->Take(*top, found.first(read->key_count()), values);
+    read->Take(*top, found.first(read->key_count()), values, deep_share);
     found = found.subspan(read->key_count());
   }
   for (const auto& [read, top] : members) top != nullptr ? read->GoOn() : read->StartAgain();
