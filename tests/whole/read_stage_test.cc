@@ -132,15 +132,27 @@ TEST_F(ReadsAcrossShards, ARowThatChangedTwoHandOffsAgoIsNotKept) {
   EXPECT_EQ(Call({"GET", "{k}a"}), "new");
 }
 
-TEST_F(ReadsAcrossShards, ACachedRowEndsWithARangeDeletionOrItsExpiry) {
-  ASSERT_EQ(Send({{"MSET", "{k}a1", "1", "{k}b", "2"}, {"SET", "{k}c", "3", "EX", "30"}}).back(), "OK");
+TEST_F(ReadsAcrossShards, ACachedRowEndsWithARangeDeletion) {
+  ASSERT_EQ(Call({"MSET", "{k}a1", "1", "{k}b", "2"}), "OK");
   HandOver();
-  ASSERT_EQ(Call({"MGET", "{k}a1", "{k}b", "{k}c"}), "1 2 3");
+  ASSERT_EQ(Call({"MGET", "{k}a1", "{k}b"}), "1 2");
   ASSERT_EQ(Call({"DELPREFIX", "{k}a"}), ":1");
   HandOver();
-  EXPECT_EQ(Call({"MGET", "{k}a1", "{k}b", "{k}c"}), "(nil) 2 3");
-  world.RunFor(30s);
-  EXPECT_EQ(Call({"GET", "{k}c"}), "(nil)");
+  EXPECT_EQ(Call({"MGET", "{k}a1", "{k}b"}), "(nil) 2");
+}
+
+// The shard has not logged that time yet, so only the owner's clock shows it.
+TEST_F(ReadsAcrossShards, ADeepRowIsGoneJustPastItsDeadline) {
+  for (const auto& [read, before, after] : {std::tuple(Command{"GET", "{k}a"}, "1", "(nil)"),
+                                            std::tuple(Command{"MGET", "{k}a", "{k}b"}, "1 2", "(nil) 2"),
+                                            std::tuple(Command{"PREFIX", "{k}"}, "{k}a 1 {k}b 2", "{k}b 2")}) {
+    ASSERT_EQ(Send({{"SET", "{k}b", "2"}, {"SET", "{k}a", "1", "PX", "7300"}}).back(), "OK");
+    const Instant deadline = world.Now() + 7300ms;
+    HandOver();
+    ASSERT_EQ(Call(read), before);
+    world.RunFor(deadline - world.Now() + 2ms);
+    EXPECT_EQ(Call(read), after);
+  }
 }
 
 TEST_F(ReadsAcrossShards, APipelineOfLargeGetsLearnsTheirSizesFirst) {
@@ -183,6 +195,29 @@ TEST_F(ReadsAcrossShards, AMeterWithALargeValueIsOnlyPartlyBundled) {
   texts.reserve(reply.items.size());
   for (const probe::Reply& item : reply.items) texts.push_back(item.text);
   EXPECT_EQ(texts, (std::vector<std::string>{"{k}a", "1", "{k}b", large, "{k}c", "2"}));
+}
+
+class SharedEcho : public Script {
+ protected:
+  SharedEcho() : Script({.shards = 1, .writes = 2, .merges = 2, .backups = 1}) {}
+};
+
+// The partner echoes at once, and only its stamp shows that it has joined a later epoch.
+TEST_F(SharedEcho, ConfirmsNoReadOfADeposedOwner) {
+  const std::string owner = cluster.OwnerOf("k");
+  const std::string standby = cluster.NameOf(cluster.PlacementOf("k").members.at(1));
+  Put("k", "old");
+  Client reader(cluster);
+  ASSERT_EQ(reader.Run(Get("k"), owner).found, Values{"old"});
+  for (const std::string& controller : cluster.controllers()) Cut(owner, controller);
+  cluster.host(owner).Pause(true);
+  ASSERT_TRUE(world.RunUntil([&] { return cluster.OwnerOf("k") != owner; }, 10s));
+  ASSERT_EQ(client.Insist(Set("k", "new"), 10s, standby).error, "");
+  const auto read = Begin(reader, Get("k"), owner);
+  world.RunFor(10ms);
+  cluster.host(owner).Pause(false);
+  ASSERT_TRUE(world.RunUntil([&] { return read->has_value(); }, 30s));
+  EXPECT_NE(read->value().found, Values{"old"});
 }
 
 }  // namespace
