@@ -209,13 +209,14 @@ TEST_F(SharedEcho, ConfirmsNoReadOfADeposedOwner) {
   Put("k", "old");
   Client reader(cluster);
   ASSERT_EQ(reader.Run(Get("k"), owner).found, Values{"old"});
-  for (const std::string& controller : cluster.controllers()) Cut(owner, controller);
-  cluster.host(owner).Pause(true);
+  CutFromCluster(owner);
   ASSERT_TRUE(world.RunUntil([&] { return cluster.OwnerOf("k") != owner; }, 10s));
   ASSERT_EQ(client.Insist(Set("k", "new"), 10s, standby).error, "");
-  cluster.host(owner).Pause(false);
+  world.RunFor(10s);  // The links break, and the order to seal is lost with them.
+  world.Heal(cluster.host(owner), cluster.host(standby));
   // The first echo may be late, and nothing then waits for the partner until one has come in time.
   for (int i = 0; i < 4; ++i) EXPECT_EQ(reader.Run(Get("k"), owner).error, "CLUSTERDOWN");
+  EXPECT_EQ(cluster.node(owner)->Report().shards.at(0).phase, ShardPhase::kServing);
 }
 
 }  // namespace
