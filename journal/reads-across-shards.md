@@ -57,3 +57,30 @@ The changes were timed only together. The first three rows of the table show the
 - **A backup still asks its owner once for each shard.** One question for all of an owner's shards needs a new message.
 - **`MGET` still has a job, a query and rows.** It could have a place in the connection's ring, as `GET` has.
 - **A `PREFIX` still has its own pin, queue entry and confirmation,** and 8 KB pass through the kernel three times.
+
+## What a second reader found
+
+No answer was wrong, but two bounds on memory had gone with the batcher. The figures are peaks in single local trials.
+
+| Fault | Trial | Before the stage | With it | Mended |
+|---|---|---|---|---|
+| A `GET` kept a value from memory until its confirmation, even past the 8 MiB for such answers. | 64,000 `GET`s of 20 KB at an owner whose members are frozen | Not run | 347 MiB | 46 MiB |
+| Each `GET` asked its holder with 256 KiB of room, which 32 used to share. The owner dropped most of those values. | 80,000 cold `GET`s of 200 KB from clients that don't read: the merge node; the larger backup | 195; 91 MiB | 503; 407 MiB | 303; 200 MiB |
+
+A group's `GET`s now share 1 MiB, which leaves each the 32 KiB that a flat reply may carry. So the holders still use more than before.
+An owner with 80,000 unread replies of 15 KB peaks at 1,350 MiB, against 1,010 to 1,070 before. That is within the manual's formula, and its cause was not sought.
+
+**What held.** `tests/upgrade/test_reads.py` checks each reply of `GET`, `MGET`, `EXISTS`, `STRLEN`, `GETVERSION`, `PREFIX` and `IFNEWER` against a model. It does so in a cluster that is half 0.5.0, through `tercet upgrade`, and with a frozen holder. Keys of 0, 4,096, 4,097 and 70,000 bytes got the right value or error.
+Of 1,500 seeds of the simulator, 600 before these fixes and 900 after, none gave a wrong read. Restores, reloads, purges and salvages were only reviewed for the row cache: each ends the top or its era, or changes no row.
+
+**Planted faults.** Fourteen were put into the new code, one at a time.
+
+| Fault | Caught by |
+|---|---|
+| A cached row outlives its change, by one hand-off or by two; none outlives a hand-off; large rows are not cached; a newer row does not hide a bundled one | The stage's tests |
+| A deadline that has just passed is ignored, in a row or a bundle | A test that was added for it. In 40 seeds only the first was caught. |
+| A row that was cached without its value is taken | Nothing. It fails to expand, and the read starts again. |
+| The stage ignores the echo's stamp | Nothing, even in three scripts written for it: a deposed owner hears of the seal first. `Leader::OnEcho` now uses the same predicate, which `echo_test.cc` covers. |
+| The stage ignores the lease, or the end of the epoch; it caches the row of a lookup with `newer`; a short page's bundle ends a read; a load keeps cached rows | Nothing in the stage's tests. The first four also passed 16 to 40 seeds. The other tests were not run on them. |
+
+Of the batcher's tests, those of joining and waiting went with that behaviour. The stage's tests now cover a read that is too large alone, and `GET`s that are too large together.

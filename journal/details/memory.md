@@ -46,7 +46,7 @@ background thread joins full ones into huge pages, which needs Linux 6.1. Before
 
 ## Reads
 
-The size of a value is known only once its key is found. So a read first asks with little **room**: 8 KiB for each key, and 256 KiB for a batch or for one read alone.
+The size of a value is known only once its key is found. So a read first asks with little **room**: 256 KiB for up to 32 keys, and more for a longer list. The `GET`s that are sought together, 32 at most, share 512 KiB from memory and 1 MiB from the deep levels.
 Values that don't fit are left unread, and the answer gives their sizes. The read then waits until there is room for them, and asks again.
 
 | Who waits | Until |

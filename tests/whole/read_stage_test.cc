@@ -197,27 +197,5 @@ TEST_F(ReadsAcrossShards, AMeterWithALargeValueIsOnlyPartlyBundled) {
   EXPECT_EQ(texts, (std::vector<std::string>{"{k}a", "1", "{k}b", large, "{k}c", "2"}));
 }
 
-class SharedEcho : public Script {
- protected:
-  SharedEcho() : Script({.shards = 1, .writes = 2, .merges = 2, .backups = 1}) {}
-};
-
-// The partner echoes at once, and only its stamp shows that it has joined a later epoch.
-TEST_F(SharedEcho, ConfirmsNoReadOfADeposedOwner) {
-  const std::string owner = cluster.OwnerOf("k");
-  const std::string standby = cluster.NameOf(cluster.PlacementOf("k").members.at(1));
-  Put("k", "old");
-  Client reader(cluster);
-  ASSERT_EQ(reader.Run(Get("k"), owner).found, Values{"old"});
-  CutFromCluster(owner);
-  ASSERT_TRUE(world.RunUntil([&] { return cluster.OwnerOf("k") != owner; }, 10s));
-  ASSERT_EQ(client.Insist(Set("k", "new"), 10s, standby).error, "");
-  world.RunFor(10s);  // The links break, and the order to seal is lost with them.
-  world.Heal(cluster.host(owner), cluster.host(standby));
-  // The first echo may be late, and nothing then waits for the partner until one has come in time.
-  for (int i = 0; i < 4; ++i) EXPECT_EQ(reader.Run(Get("k"), owner).error, "CLUSTERDOWN");
-  EXPECT_EQ(cluster.node(owner)->Report().shards.at(0).phase, ShardPhase::kServing);
-}
-
 }  // namespace
 }  // namespace tercet::whole::read_stage_test

@@ -115,7 +115,7 @@ void Leader::Confirm(Task task) {
 
 // After any change of the partner's epochs, only the shard's own question shows whether this one stands.
 void Leader::OnEcho(uint64_t round, const Process& from, uint64_t stamp) {
-  if (from != partner_ || stamp != partner_stamp_) return OnEchoOverdue(round);
+  if (!IsConfirmedBy({from, stamp})) return OnEchoOverdue(round);
   if (Leased()) FinishRound(round);
 }
 
