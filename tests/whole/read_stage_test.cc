@@ -143,9 +143,9 @@ TEST_F(ReadsAcrossShards, ACachedRowEndsWithARangeDeletion) {
 
 // The shard has not logged that time yet, so only the owner's clock shows it.
 TEST_F(ReadsAcrossShards, ADeepRowIsGoneJustPastItsDeadline) {
-  for (const auto& [read, before, after] : {std::tuple(Command{"GET", "{k}a"}, "1", "(nil)"),
-                                            std::tuple(Command{"MGET", "{k}a", "{k}b"}, "1 2", "(nil) 2"),
-                                            std::tuple(Command{"PREFIX", "{k}"}, "{k}a 1 {k}b 2", "{k}b 2")}) {
+  for (const auto& [read, before, after] :
+       {std::tuple(Command{"GET", "{k}a"}, "1", "(nil)"), std::tuple(Command{"MGET", "{k}a", "{k}b"}, "1 2", "(nil) 2"),
+        std::tuple(Command{"PREFIX", "{k}"}, "{k}a 1 {k}b 2", "{k}b 2")}) {
     ASSERT_EQ(Send({{"SET", "{k}b", "2"}, {"SET", "{k}a", "1", "PX", "7300"}}).back(), "OK");
     const Instant deadline = world.Now() + 7300ms;
     HandOver();

@@ -272,9 +272,7 @@ class alignas(kCacheLineBytes) ReadStage::Read final : public deep::KeyAsker, pu
   }
 
   // The shard's queue then gets the confirmation first.
-  bool HoldsTooMuchToWait() const {
-    return !confirmed_ && has_rows_ && more_->held_bytes > 0 && stage_.memory_.full();
-  }
+  bool HoldsTooMuchToWait() const { return !confirmed_ && has_rows_ && more_->held_bytes > 0 && stage_.memory_.full(); }
 
   void NameDeepKeys() {
     const Query& query = more_->query;
