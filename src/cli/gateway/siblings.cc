@@ -45,7 +45,8 @@ void Siblings::Exchange(SiblingNote own, Standing standing, Instant now) {
   const bool lists = had_company_ && !standing.hands_over;
   own_.roster = roster.Exchange(std::move(rosters), lists);
   own_.listed_ns = lists ? now.time_since_epoch().count() : 0;
-  roster.known_as_of.Set(as_of);
+  // A connection that leaves after the other process has made its list is in neither roster.
+  roster.known_as_of.Set(standing.hands_over ? Instant() : as_of);
   home_.WriteNote(Encode(own_));
 }
 

@@ -9,6 +9,7 @@ import socket
 import ssl
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -265,6 +266,22 @@ def test_an_old_process_can_kill_a_client_that_has_just_connected_to_the_new_one
             assert victim.ask("CLIENT SETNAME victim") == "+OK"
             assert operator.ask("CLIENT KILL NAME victim") == ":1"
             assert victim.line() == ""
+
+
+def test_a_kill_that_meets_a_reload_finds_its_client(gateway):
+    """Each kill has a connection of its own, so that some wait in the old process while their victims leave it."""
+    pairs = [(Client(gateway.address), Client(gateway.address)) for _ in range(300)]
+    numbers = [victim.ask("CLIENT ID")[1:] for _, victim in pairs]
+    with ThreadPoolExecutor() as pool:
+        reload = pool.submit(gateway.start)
+        for (operator, _), number in zip(pairs, numbers):
+            operator.send(f"CLIENT KILL ID {number}\r\n")
+            time.sleep(0.002)
+        assert reload.result()[0] == 0
+    for operator, victim in pairs:
+        reply = operator.line()
+        # On a busy machine, the hand-over may outlast the kill's wait for it.
+        assert reply.startswith("-UNCERTAIN") or (reply == ":1" and victim.line() == "")
 
 
 @pytest.mark.parametrize("after", [0, 2])
