@@ -55,7 +55,7 @@ At 300,000 a second that machine gave no clear gain: 1.38 and 1.22 µs against 1
 ## What was tried afterwards
 
 **Moves on real threads.** A gateway built with ThreadSanitizer was changed to move every connection every 10 ms. Its clients had torn commands, transactions, watches, changing logins, scans, backup reads, unread replies and `CLIENT KILL`. Meanwhile it was reloaded and stopped, and a write node was killed, once in a cluster of 0.5.0.
-In three runs with about 30,000 moves, no race was reported and no reply was lost or out of order. All 259 repeats of a write whose reply was unread got `-UNCERTAIN`. `CLIENT KILL ID` found no connection five times, but only in the runs with reloads.
+In three runs with about 30,000 moves, no race was reported and no reply was lost or out of order. All 259 repeats of a write whose reply was unread got `-UNCERTAIN`. `CLIENT KILL ID` found no connection five times, but only in the runs with reloads ([SE2](bugs/SE2-a-kill-missed-a-client-in-a-hand-over.md)).
 
 **A surge.** From 200,000 to a million writes a second, at a load of 70, the old program took 367,000 and 343,000 in the surge's first second, and this one 383,000 and 356,000. That machine gave no more, so a surge beyond one thread on an idle machine is still untimed.
 

@@ -17,6 +17,7 @@ Each page says what was tried, or that nothing was. The [README](../../docs/know
 | R75 | [Random seeds missed some planted faults](R75-faults-that-only-scripts-catch.md) |
 | K37 | [A restore can't go on once its second has expired](K37-a-restore-outlasted-its-second.md) |
 | SC1, SC2 | [A gateway that has lost its folder can miss a crash, or see one that does not concern it](SC1-SC2-what-a-lost-folder-still-costs.md) |
+| SE1, SE3 | [Refusals that outlast their cause](SE1-SE3-refusals-that-outlast-their-cause.md) |
 | V10 | [A frozen node is found late](V9-V10-the-price-of-calm-under-overload.md) |
 | XC1 | [Quick hand-offs outran a backup](XC1-quick-hand-offs-outran-a-backup.md) |
 
@@ -61,6 +62,7 @@ The case that first showed each of these no longer does, or only a part of it. I
 | HW7, HW2, HW12, V13 | [A time in doubt was believed](HW7-HW2-HW12-V13-a-time-in-doubt-was-believed.md) |
 | KN4 | [A control plane that remembered nothing guessed (KN4, KN5, KN6)](KN4-a-blank-control-plane-guessed.md) |
 | OP6 | [A copy from disk images lost writes that a backup's image had](OP6-a-copy-lost-writes-that-an-image-had.md) |
+| SE2 | [A kill missed a client in a hand-over](SE2-a-kill-missed-a-client-in-a-hand-over.md) |
 | TL4 | [A reload undid `CLIENT KILL`](TL4-a-reload-undid-client-kill.md) |
 | V5 | [Writes passed refusals (also V6, SU4, SU5 and HI3)](V5-writes-passed-refusals.md) |
 | UC5, UC9 | [Deadlines beside a page refused it, and expiry stretched a scan past its limit](UC5-UC9-scans-beside-deadlines.md) |

@@ -63,6 +63,8 @@ writes.
 | [R61. "Stock clients work unchanged" had more exceptions](../bugs/R61-more-exceptions-among-stock-clients.md) | fixed in part |
 | [RL2. A connection that opened late ran a transaction without its watch](../bugs/RL2-a-late-connection-forgot-its-lost-watch.md) | fixed in part |
 | [SC1, SC2. A gateway that has lost its folder can miss a crash, or see one that does not concern it](../bugs/SC1-SC2-what-a-lost-folder-still-costs.md) | open |
+| [SE1, SE3. Refusals that outlast their cause](../bugs/SE1-SE3-refusals-that-outlast-their-cause.md) | open |
+| [SE2. A kill missed a client in a hand-over](../bugs/SE2-a-kill-missed-a-client-in-a-hand-over.md) | fixed in part |
 | [SL2. The rest of a `MULTI` ran alone on a connection that opened late](../bugs/SL2-the-rest-of-a-multi-ran-on-a-late-connection.md) | fixed in part |
 | [SL3. A transaction with no key passed the fence of a lost watch](../bugs/SL3-a-transaction-with-no-key-passed-a-lost-watch.md) | fixed in part |
 | [TL4. A reload undid `CLIENT KILL`](../bugs/TL4-a-reload-undid-client-kill.md) | fixed in part |

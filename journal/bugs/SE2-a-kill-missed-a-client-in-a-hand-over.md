@@ -1,0 +1,13 @@
+# SE2. A kill missed a client in a hand-over
+
+Area: gateway. Kind: bug. State: fixed in part.
+
+**How it showed.** `CLIENT KILL ID` answered 0 during a reload, and the client lived on. A connection keeps its id across a reload, so that is not by design. Of 300 kills that were sent around one reload, 7 and 9 missed, and 7 in release 0.5.0.
+
+**Cause.** A kill in the old process waits for a list from the new one ([TL4](TL4-a-reload-undid-client-kill.md)). A connection that was handed over after that list was made was in neither roster.
+
+**Fix.** The old process trusts no list while it hands over. Such a kill takes about a second more, and gets `-UNCERTAIN` if it has waited for 2.5 s. In four runs, none of 300 missed.
+
+**What remains,** by the code. The same race is open for a connection that moves over a second after the reload, as when its write was stalled, and for the plain connections of a gateway with TLS. No test shows it.
+
+**Test.** `test_a_kill_that_meets_a_reload_finds_its_client`.
