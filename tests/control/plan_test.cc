@@ -107,6 +107,25 @@ TEST(ASurge, ThatSlowsCommitsDoesNotHoldBackTheNodesThatAreAddedForIt) {
   EXPECT_LT(Seconds(rig.world.Now() - began), 45);
 }
 
+TEST(ASecondCopy, WaitsForNoPlaceAmongTheMovesAtLeisure) {
+  Rig rig({.write = 5, .merge = 3, .backup = 3, .shards = 256});
+  ASSERT_TRUE(rig.AwaitHealthy());
+  rig.stage.log_bytes = kMiB;
+  rig.stage.log_copy_time = 2s;
+  const std::array backups = {"backup-1", "backup-2", "backup-3"};
+  for (const char* name : backups) rig.Kill(name);
+  rig.world.RunFor(8s);
+  for (const char* name : backups) rig.Start(name);
+  const auto runs = [&](const char* name, const Placement& placed) { return placed.HasBackup(rig[name].info.process); };
+  const auto backed_up = [&](const Placement& placed) {
+    return std::ranges::any_of(backups, [&](const char* name) { return runs(name, placed); });
+  };
+  const Instant began = rig.world.Now();
+  while (rig.Count(backed_up) < 256 && rig.world.Now() - began < 2min) rig.world.RunFor(100ms);
+  RecordProperty("ms", static_cast<int>((rig.world.Now() - began) / 1ms));
+  EXPECT_LT(Seconds(rig.world.Now() - began), 6);
+}
+
 // The parameter is a seed.
 class Upheaval : public testing::TestWithParam<unsigned> {};
 
