@@ -52,6 +52,10 @@ On stand-in nodes, four write nodes joined four with 256 shards, a log took 2 s 
 Now a p99 that is still high at an eighth of the places becomes the usual one, so they come back. That takes 20 s.
 Moves that do slow commits by more than twice that new figure are halved again.
 
+**Repairs queued for those places too,** whenever the shard's log was whole. On real processes, after all three backups were killed for 3 s, 218 shards regained a second copy at 3.5 a second.
+On stand-in nodes, backups that returned took 70 s to be in all 256 shards. Of repairs, only a drain's now wait for a place, and that takes 0.8 s.
+We first made the gain of a second holder urgent. That gained nothing there, and delayed the replacement of votes.
+
 The turns of [pace](pace.md) and the bound for each owner stayed, as parts of it. A budget for the cluster alone would put all of a join on the one new node.
 Lulls went, as scans now outlast changes of epoch.
 

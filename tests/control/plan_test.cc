@@ -107,7 +107,7 @@ TEST(ASurge, ThatSlowsCommitsDoesNotHoldBackTheNodesThatAreAddedForIt) {
   EXPECT_LT(Seconds(rig.world.Now() - began), 45);
 }
 
-TEST(ASecondCopy, WaitsForNoPlaceAmongTheMovesAtLeisure) {
+TEST(BackupsThatReturn, WaitForNoPlaceAmongTheMovesForBalance) {
   Rig rig({.write = 5, .merge = 3, .backup = 3, .shards = 256});
   ASSERT_TRUE(rig.AwaitHealthy());
   rig.stage.log_bytes = kMiB;

@@ -45,7 +45,10 @@ size_t ChangeBudget::places() const {
 }
 
 bool ChangeBudget::HasRoom(NodeId owner, Priority priority, Instant now) const {
-  if (priority == Priority::kAtLeisure && at_leisure_.size() >= places()) return false;
+  return (priority != Priority::kAtLeisure || at_leisure_.size() < places()) && HasTurn(owner, priority, now);
+}
+
+bool ChangeBudget::HasTurn(NodeId owner, Priority priority, Instant now) const {
   const auto found = accounts_.find(owner);
   if (found == accounts_.end()) return true;
   const Account& account = found->second;

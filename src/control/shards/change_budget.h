@@ -41,6 +41,8 @@ class ChangeBudget {
   explicit ChangeBudget(const ClusterModel& model) : model_(model) {}
 
   bool HasRoom(NodeId owner, Priority priority, Instant now) const;
+  // The same for a change that makes up for a fault. It takes its turn, but waits for no place in the cluster.
+  bool HasTurn(NodeId owner, Priority priority, Instant now) const;
   // Returns when its turn ends.
   Instant Spend(const Change& change, Instant now);
   // The shard serves. A change at leisure keeps its place in the cluster until Finish.

@@ -472,8 +472,12 @@ bool Shards::AwaitsPlan() const {
 
 bool Shards::Afford(ShardId id, const Placement& next, Priority priority) {
   budget_.Finish(id);
+  const auto draining = [this](const Process& party) { return model_.Of(party.node).draining; };
+  const bool drains =
+      priority == Priority::kAtLeisure && std::ranges::any_of(Everyone(*shards_[id].record.active), draining);
   const auto has_room = [&](const Placement& placement) {
-    return budget_.HasRoom(placement.owner().node, priority, runtime_.Now());
+    const NodeId owner = placement.owner().node;
+    return drains ? budget_.HasRoom(owner, priority, runtime_.Now()) : budget_.HasTurn(owner, priority, runtime_.Now());
   };
   if (!has_room(next) || (priority != Priority::kNow && !has_room(*shards_[id].record.active))) return false;
   Charge(id, next, priority);
