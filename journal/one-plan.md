@@ -64,6 +64,10 @@ Lulls went, as scans now outlast changes of epoch.
 `Upheaval` deals eight events less than a second apart: joins, drains, a kill and a return, and new leaders. It has 6 to 18 write nodes, with and without zones.
 In 120 seeds every drain ended, the owners ended even, and nothing moved afterwards, not even under another leader. Six seeds stay as tests.
 
+A sweep of 400 seeds of the whole simulator had one failure, which is open: a record "committed before two zones had synced it", just after two `rezone` faults.
+Its owner had started with the flag zone-2, but counted as in zone-1, as other nodes of its machine had it. It committed with a backup in zone-2. The checker goes by each process's flag, and saw one zone.
+Both labels were the operator's, and two machines had the record. It shows with `tercet_sim --seeds 91290` at 873c92b8. The checker was left as it is.
+
 ## Where a failover's pause goes
 
 A [patch](patches/failover-trace.patch) logs each step on one clock. These are single local trials of `benchmarks/tails.py` at a load average of 100 to 150. Figures are the median heir's, in ms from the first sign of the fault.

@@ -17,3 +17,5 @@ It was named after 27 s. But after a minute it still lacked 1.2 MB when its shar
 A shard whose files are being copied leaves only a node with no share (`Round::Rescues`), which explains the first figure. The second was not traced. In the one scene that we tried with the fault at a merge node, no backup was blamed.
 
 **Test.** `KnownInAWard.ABackupsLinkHoldsButIsTooThinForItsFiles` is expected to fail.
+
+Its link had 4 KiB/s until 0.6.0, which names such a backup and takes its files in six seeds of six. We did not trace why. At 8, 12 and 16 KiB/s it kept them in all twelve runs, so the test now has 8.

@@ -151,7 +151,7 @@ TEST_F(KnownWithManyBackups, ALostOneIsRebuiltOverThinLinks) {
   HandOver();
   ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
   for (const std::string& name : cluster.Nodes())
-    world.LimitUplink(cluster.host(name), Triggered() ? 500 * kKiB : kGiB);
+    world.LimitUplink(cluster.host(name), Triggered() ? 100 * kKiB : kGiB);
   Wipe("backup-1");
   Start("backup-1");
   world.RunFor(30s);

@@ -87,7 +87,7 @@ TEST_F(KnownInAWard, ALinkFloodsSoFastThatItPassesForAnOutage) {
 
 TEST_F(KnownInAWard, ABackupsLinkHoldsButIsTooThinForItsFiles) {
   for (const std::string& merger : cluster.Nodes(Role::kMerge)) {
-    world.SlowLink(cluster.host("backup-1"), cluster.host(merger), {.bytes_per_second = 4 * kKiB});
+    world.SlowLink(cluster.host("backup-1"), cluster.host(merger), {.bytes_per_second = 8 * kKiB});
   }
   for (ShardId i = 0; i < 1200; ++i, world.RunFor(50ms)) Put(cluster.TagIn(i % 8) + std::to_string(i), Noise(4 * kKiB));
   const nlohmann::json status = cluster.Status().value();
