@@ -116,6 +116,10 @@ These are local trials, each run once.
 | A roll from 0.5.0 and `tercet upgrade`, with each `RANGE` compared with a model, beside `tercet probe` | No wrong answer and no error |
 | 3,000 rows that take 30,000 writes a second, on 1,024 shards: the slowest scan in a join, a drain and a kill | 0.45, 0.57 and 0.16 s, against 1.66, 0.66 and 0.23 s before. Both had no error, and the new one had no lull |
 
+A third history, of 1.5 million requests on 256 shards, had no wrong answer. But status was never healthy in the 120 s after its
+faults, since a few shards' backups always trailed their newest files. The machine's load reached 350 meanwhile. The same seed on a quieter machine
+healed in time, with the old program and the new, so the load is the likely cause.
+
 ## What is left
 
 - A write in the range that is in doubt at a seal spoils every cut until that shard serves again. A range that takes a
