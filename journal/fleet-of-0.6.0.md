@@ -72,3 +72,9 @@ of them two generators missed their start.
 
 So the machines mostly waited, and for the slowest of them. That puts the judge first, then the hops that a write waits
 for in turn, and then the owners' CPU, since a loop that is 63% busy has no room left when a fifth of its time is taken.
+
+## The question for run 2
+
+Run 1 had a tenth of the keys and 40% of the rate. What breaks first at the full 2 billion keys and 2 million writes a
+second, with the new [rule for weak machines](weak-machines.md), in three zones, while a machine of each role and the
+leading controller fail? One machine can hold neither the keys nor their 40 million tags.
