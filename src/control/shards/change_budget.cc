@@ -45,12 +45,16 @@ size_t ChangeBudget::places() const {
 }
 
 bool ChangeBudget::HasRoom(NodeId owner, Priority priority, Instant now) const {
-  if (priority == Priority::kAtLeisure && at_leisure_.size() >= places()) return false;
+  return (priority != Priority::kAtLeisure || at_leisure_.size() < places()) && HasTurn(owner, priority, now);
+}
+
+bool ChangeBudget::HasTurn(NodeId owner, Priority priority, Instant now) const {
   const auto found = accounts_.find(owner);
   if (found == accounts_.end()) return true;
   const Account& account = found->second;
   const auto free = [&](Priority lane) { return account.turns_end[static_cast<size_t>(lane)] <= now + kLead; };
-  return account.opening.size() < kMostOpening[static_cast<size_t>(priority)] &&
+  const Priority width = hurried_ && priority == Priority::kSoon ? Priority::kNow : priority;
+  return account.opening.size() < kMostOpening[static_cast<size_t>(width)] &&
          (priority == Priority::kNow || (free(priority) && free(Priority::kSoon)));
 }
 

@@ -41,6 +41,8 @@ class ChangeBudget {
   explicit ChangeBudget(const ClusterModel& model) : model_(model) {}
 
   bool HasRoom(NodeId owner, Priority priority, Instant now) const;
+  // The same for a change that makes up for a fault. It takes its turn, but waits for no place in the cluster.
+  bool HasTurn(NodeId owner, Priority priority, Instant now) const;
   // Returns when its turn ends.
   Instant Spend(const Change& change, Instant now);
   // The shard serves. A change at leisure keeps its place in the cluster until Finish.
@@ -49,6 +51,8 @@ class ChangeBudget {
   void Finish(ShardId shard);
   // To be called about ten times a second, with the commit p99 of the slowest owner.
   void Tick(Duration commit_p99, Instant now);
+  // Changes that can't wait for a scan which they hold up get out of its way sooner, by as many places as a fault has.
+  void Hurry(bool on) { hurried_ = on; }
 
   size_t places() const;
   size_t nodes_remembered() const { return accounts_.size(); }
@@ -66,6 +70,7 @@ class ChangeBudget {
   std::map<ShardId, NodeId> opened_by_;
   std::map<ShardId, Instant> at_leisure_;
   unsigned halvings_ = 0;
+  bool hurried_ = false;
   Duration usual_p99_{};
   Instant calm_at_;  // From then on, no change can be why commits are slow.
   Instant adapt_at_;
