@@ -78,3 +78,84 @@ for in turn, and then the owners' CPU, since a loop that is 63% busy has no room
 Run 1 had a tenth of the keys and 40% of the rate. What breaks first at the full 2 billion keys and 2 million writes a
 second, with the new [rule for weak machines](weak-machines.md), in three zones, while a machine of each role and the
 leading controller fail? One machine can hold neither the keys nor their 40 million tags.
+
+## Run 2: the full size (700ce536)
+
+It had 96 machines with 249 cores in three zones: 15 write machines of four cores with two nodes each, 21 merge nodes
+and 42 backups of two, 15 application hosts of four, and three controllers. The number of holders follows from their
+disks of 24 GiB. The program was a plain build with default settings, and so 256 shards. After a preload of 2 billion
+keys, the rollout mix ran at 607,000 writes a second for 40 s, and at 2 million for 600 s. It ran once, on other
+machines than run 1, and took 79 core-hours. So no gain over run 1 can be put down to one change.
+
+**It held 2,002,182 writes a second for ten minutes through five faults, with no error of any kind and no wrong
+answer.** Of 1% of the meters, every key was read back. It missed the goals for latency and CPU.
+
+| Goal | Result |
+|---|---|
+| No error and no collapse | Met |
+| A write's p50 under 50 ms and p99 under 150 | **Missed:** 117 and 520 over the ten minutes. [Two earlier runs](fleet.md) had 109 and 1,573, and 141 and 7,143 |
+| Under 10 µs a write | **Missed:** 24 |
+| A killed owner pauses writes for under 1 s | **Missed narrowly:** 1.07 s, as a pipeline sees it, for a machine with two owners |
+| A merge node that is frozen for 30 s changes nothing | Not shown: the freeze fell into a wave of merges |
+
+It did not have TLS, added nodes or a power cut, and its values are small: 0.4 TB, and not 30.
+
+### Where the time went
+
+A write needs two round trips and a sync. The bare round trip under load was 6.9 ms at the median, so that is 15 ms.
+
+| Phase | The limit | Measured | Half; 90%; the last, or p50; p99 |
+|---|---|---|---|
+| Preload, on 15 generators | 200 s, if 30 loops took 3 µs a key | 279 s | 268; 270; 279 s |
+| A bare round trip in the surge | | | 6.9; 29 ms |
+| A lone write, at 607,000 a second | 17 ms | | 33; 85 ms |
+| A pipelined write then | 17 ms, 3.7 µs | 64 µs | 51; 156 ms |
+| A lone write in the surge, before any fault | 15 ms | | 40; 177 ms |
+| A pipelined write then | 15 ms, 3.7 µs | 23 µs | 96; 492 ms |
+| A read then; from a backup | 14 ms | | 52; 573 and 39; 295 ms |
+| A `RANGE` then | | | 287; 1,278 ms |
+| A write machine is killed, for 27 s | | A pause of 1.07 s | 207; 729 ms |
+| A backup is cut off silently | | 0.89 s | 126; 377 ms |
+| A merge node is frozen for 30 s | | 1.18 s | 178; 623 ms |
+| The leading controller and its etcd member are killed | | 0.58 s | 113; 373 ms |
+| A merge node is killed | | 0.40 s | 89; 254 ms |
+
+The longest pause of all, 1.6 s, came with no fault, 28 s into the surge, before a slow owner was relieved.
+
+| In the surge before any fault, % of the time | Write nodes | Backups | Merge nodes | Gateways |
+|---|---|---|---|---|
+| The loop computes | 28 | 16 | 15 | |
+| The loop is in the kernel, mostly to send and receive | 13 | 8 | 10 | |
+| The loop is ready, and waits for a core | 24 | 10 | 9 | |
+| The loop waits for input | 35 | 66 | 66 | |
+| The disk is busy, beside the loop | 24 | 13 | 12 | 0 |
+| The hypervisor withholds the machine's cores | 4 | 7 | 4 | 4 |
+| Cores used by Tercet; by the machines in all | 16; 38 of 60 | 15; 34 of 84 | 8.5; 16 of 42 | 6.5; 30 of 60 |
+| MiB sent a second | 1,035 | 48 | 810 | 542 |
+
+### Why the last were last
+
+**They waited for others.** The median owner's commits had a p99 of 55 ms, and the worst one's 93. A pipeline has writes
+for all 30 owners and takes the slowest one's time, which was 2.4 times a lone write's. In run 1 that factor was 14.
+
+**Single slow loops** made the worst seconds. The rule for weak machines took all shards from one owner 33 s into the
+surge, and one generator's p50 fell from about 300 ms to 80. That node got shards back after four minutes, and lost them
+again. Its machine had little time stolen, and the other node on it was sound, so we don't know what slowed it.
+One more owner was relieved later.
+
+**Merges come in a wave.** All shards were loaded at once, so they came due at once. The merge nodes' debt went from 8
+to 86 GB in one minute, and their disks wrote five times as much as before. Their loops then waited for a core 43% of the
+time, and writes' p50 nearly doubled. The debt was down to 16 GB two minutes later.
+
+### What stands in the way
+
+A write is at six times the limit in both latency and CPU, where the aim is twice.
+
+1. **Packets.** The machines used 118 cores, of which Tercet had 46. Most of the rest went to
+   the tunnels that carry its packets, and owners' loops waited for a core almost as long as they computed. The write nodes
+   used more CPU at 607,000 writes a second than at 2 million, 18 cores against 16. So their cost follows the beats and
+   the links, and not the writes.
+2. **Too many nodes for the load.** Each owner carried 67,000 writes a second, against 250,000 on a
+   single machine, where a write costs 6.3 µs. There were also 63 holders against three, since their disks are small.
+3. **A lone write takes 40 ms where the links allow 15.** We have not divided the rest among its hops.
+4. **The wave of merges,** which thresholds that differ a little between shards should spread.
