@@ -6,6 +6,7 @@ A model that had written none of 0.6.0 recorded what clients sent and got back w
 The recorder and the checker share no code with Tercet, and are not in this repository. All runs were on one machine of 32 cores, whose load was 39 to 190 from other work, so they say nothing of speed.
 
 **Result.** No run lost an acknowledged write or gave a wrong answer, and no log has a "broken invariant". Four runs of this release failed a check all the same, and are [explained below](#the-runs-that-failed).
+The check was [repeated after the speed work](#after-the-speed-work), with the same result for writes and answers.
 
 ## Runs
 
@@ -87,3 +88,41 @@ The second rule first went by tags, and objected to keys that shared a slot with
 - Whether a slow node is relieved in time and a sound one left alone, and replacing every node by an empty one.
 - Going back to 0.5.0, and an upgrade with TLS. No upgrade ran on the last commit.
 - Failed syncs, imports, what a purge erases, security, bounds on memory, and more than one machine.
+
+## After the speed work
+
+The check was repeated once long beats, the gateway's rounds, the plan of moves and scans that outlast epochs had come. The model that ran it had written none of those, but did make one [small fix](long-beats.md#a-second-look) before run 22.
+The machine's load was 40 to 300. Unless a row says otherwise, a cluster had 256 shards, the small memtables and the default `hand_off_after`. A stream is extra writes from `tercet bench`, which are not in the record.
+
+**Result.** In 23 million requests, no acknowledged write was lost and no answer was wrong. One run did not recover in time, and three met faults of the rig.
+
+| Run | Commit | Seed | What is special | Requests | Verdict |
+|---|---|---|---|---|---|
+| 15 | 700ce536 | 81 | Faults of any kind, and users | 1,762,224 | Held |
+| 16 | 700ce536 | 82 | 16 shards, hand-offs after 2 s, disks that lose unsynced writes, reboots, a stream of 20,000 a second | 1,009,129 | **One error with no fault** |
+| 17 | 0.5.0 to 700ce536 | 83 | An upgrade, with five write nodes in three zones | 2,113,223 | Held |
+| 18 | fd300498 | 84 | TLS, users, an archive, and switches to sites of 256 and 16 shards | 1,610,112 | **620 errors with no fault** |
+| 19 | fd300498 | 85 | Default sizes, a stream, and orderly changes only. Then the record was falsified in 20 ways | 1,127,400 | Held, and the checker objected to all 20 |
+| 20 | fd300498 | 86 | 64 shards, hand-offs after 2 s, reads at each node, five faults at a time | 2,084,637 | Held |
+| 21 | 0.5.0 to fd300498 | 87 | As run 17, with TLS | 2,897,374 | Held, though **the rig failed** as it cleaned up |
+| 22 | bcfa738d | 84 | As run 18, with the rig mended | 1,983,230 | Held |
+| 23 | bcfa738d | 88 | Such disks, reboots, a stream of 30,000 a second | 1,319,421 | **Not healthy in 120 s** |
+| 24 | 0.5.0 to bcfa738d | 89 | An upgrade, with nine write nodes in three zones | 1,977,361 | Held |
+| 25 | e5463d8e | 90 | Default sizes, such disks, reboots, a stream of 15,000 a second | 1,991,898 | Held |
+| 26 | e5463d8e | 91 | Reads at each node, five faults at a time | 2,478,475 | Held |
+
+An upgrade restarted the controllers and then the nodes, each paced by `status --wait`, reloaded the gateways, and ran `tercet upgrade`. Network faults and freezes came when half of the nodes were new, and kills too after the upgrade.
+Apart from fences, its steps gave no error. The archive's only holes were where the rig had stopped it, and a power cut of 1 s left none.
+
+**The backups trailed in run 23,** as in runs 2 and 11. Every shard served, but between 39 and 166 were not fully copied, with 7 to 20 MiB to go. Hand-offs of small tops kept coming at 1 to 3 MiB a second, and the machine's load was 150 to 300.
+Status again said "at 0 B/s" of backups that were copying. Run 25 has larger tops and half the stream, so it does not make this one pass. The limiting step is still unknown.
+
+**Second copies came back slowly in run 21.** All three backups were killed for 3 s. Status then counted 218 shards as down to one copy, with nothing to copy, and mended about 3.5 of them a second. It was healthy after 80 s, which is within the check's limit.
+We infer that these changes ran at leisure, since their priority goes by the log alone, and that slow commits had cut their places from 16 to 2. Commit 873c92b8 has since given places back when halving them does not help. The case was not repeated after it.
+
+**The error in run 16** was that of run 14, whose mending the rig's kept copy lacked. With it, the same record passes. It is in all runs from 18 on.
+
+**The rig left a gateway running in runs 18 and 21.** After a reload, the old process [goes on serving TLS connections](../docs/deployment.md#gateways), and the rig ended only the new one. So in run 18 some clients stayed with a gateway of the site that had been shut down,
+and all 620 errors were theirs. In run 21 such a process still used its folder while that was deleted, and the record was checked by hand. For the same reason, clients that never reconnected stayed on gateways of 0.5.0 in that run.
+
+The two stricter rules for fences were not applied this time, and no upgrade had an archive. Apart from an upgrade with TLS, [what was not covered](#what-was-not-covered) is as before.
