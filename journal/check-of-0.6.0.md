@@ -110,6 +110,7 @@ The machine's load was 40 to 300. Unless a row says otherwise, a cluster had 256
 | 24 | 0.5.0 to bcfa738d | 89 | An upgrade, with nine write nodes in three zones | 1,977,361 | Held |
 | 25 | e5463d8e | 90 | Default sizes, such disks, reboots, a stream of 15,000 a second | 1,991,898 | Held |
 | 26 | e5463d8e | 91 | Reads at each node, five faults at a time | 2,478,475 | Held |
+| 27 | 90842446 | 87 | The faults of run 21, with no upgrade | 916,774 | Held |
 
 An upgrade restarted the controllers and then the nodes, each paced by `status --wait`, reloaded the gateways, and ran `tercet upgrade`. Network faults and freezes came when half of the nodes were new, and kills too after the upgrade.
 Apart from fences, its steps gave no error. The archive's only holes were where the rig had stopped it, and a power cut of 1 s left none.
@@ -118,7 +119,8 @@ Apart from fences, its steps gave no error. The archive's only holes were where 
 Status again said "at 0 B/s" of backups that were copying. Run 25 has larger tops and half the stream, so it does not make this one pass. The limiting step is still unknown.
 
 **Second copies came back slowly in run 21.** All three backups were killed for 3 s. Status then counted 218 shards as down to one copy, with nothing to copy, and mended about 3.5 of them a second. It was healthy after 80 s, which is within the check's limit.
-We infer that these changes ran at leisure, since their priority goes by the log alone, and that slow commits had cut their places from 16 to 2. Commit 873c92b8 has since given places back when halving them does not help. The case was not repeated after it.
+We infer that these changes ran at leisure, since their priority goes by the log alone, and that slow commits had cut their places from 16 to 2.
+Since commit fb070e55, no repair waits for such a place. In run 27 the same round was healthy 16 s after it began, against about 85 s. That is one run of each, and only the first followed an upgrade.
 
 **The error in run 16** was that of run 14, whose mending the rig's kept copy lacked. With it, the same record passes. It is in all runs from 18 on.
 
