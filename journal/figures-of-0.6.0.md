@@ -70,6 +70,20 @@ Comparisons with the table above are therefore rough.
 - **`history`** gives no ratio that we trust. Release 0.5.0 made 0.9 times Valkey, so elevenfold is implausible. Valkey's
   p99 of 4 s suggests that its log was being rewritten for much of so short a run. We did not check that.
 
+## A smaller latency budget
+
+The beats spend up to 24 ms of a write's 25, and the gateway's rounds, which were built apart from them, add their own
+wait. That looked like the cause of the floor under the p99, so we tried a budget of 20 ms. These are plain builds of
+cdd54754, with holds of 8 s and no read-back.
+
+| Budget | 1,024 shards: per core | Their rate | 256 shards: per core | Their rate |
+|---|---|---|---|---|
+| 24 ms | 65, 78, 60 | 198, 240, 176 | 133, 146, 141 | 575, 692, 561 |
+| 20 ms | 91, 73, 76 | 288, 224, 257 | 145, 113, 135 | 671, 507, 648 |
+
+The ranges overlap, and with 1,024 shards the p99 still lay between 24 and 31 ms from 260,000 to 510,000 writes a second.
+So the guess was wrong or incomplete, and the budget stays.
+
 ## What failed
 
 - The second round of `history` is lost: that round reached the 150 s that we allowed, and the others took 143 and 148 s.

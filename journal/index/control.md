@@ -79,6 +79,7 @@ These are the [journal](../README.md)'s pages on failure detection, placement, s
 | [D5. Replacing a disk by the runbook could give up the only sound copy](../bugs/D5-a-replaced-disk-had-the-only-sound-copy.md) |
 | [F1. A folder that is far from the leader never gets to claim its name](../bugs/F1-a-far-folder-never-gets-to-claim-its-name.md) |
 | [F2. A salvage that came too early exited with 0](../bugs/F2-a-salvage-that-came-too-early-exited-with-0.md) |
+| [FD2. Tiny files hid a link that drops large packets](../bugs/FD2-tiny-files-hid-a-link-that-drops-large-packets.md) |
 | [H13. Replacing all of a shard's holders stopped its writes and its reads](../bugs/H13-draining-holders-left-too-early.md) |
 | [H19. A sick backup blocked `remove` for good](../bugs/H19-a-sick-backup-blocked-remove.md) |
 | [H29. A follower that was no better kept the challenge from one that reached every node](../bugs/H29-a-poor-challenger-kept-the-key.md) |

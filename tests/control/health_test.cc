@@ -10,6 +10,23 @@ namespace {
 using testing::Contains;
 using testing::HasSubstr;
 
+double FileCapacityOfAnEmptyBackupThatCopies(uint64_t bytes_per_second) {
+  Rig rig({.backup = 3});
+  auto& deep = rig["backup-1"].node->base.deep;
+  deep.missing_bytes = kGiB;
+  for (int second = 0; second < 25; ++second) {
+    deep.copied_bytes += bytes_per_second;
+    deep.deep_bytes += bytes_per_second;
+    rig.world.RunFor(1s);
+  }
+  return rig.StatusOf("backup-1")["file_capacity"];
+}
+
+TEST(Health, ABackupThatGetsOnlyFilesOfOnePacketLosesItsShare) {
+  EXPECT_EQ(FileCapacityOfAnEmptyBackupThatCopies(100), 0);
+  EXPECT_EQ(FileCapacityOfAnEmptyBackupThatCopies(4 * kKiB), 1);
+}
+
 TEST(Health, ANodeOnProbationIsNamedThoughEveryShardIsWell) {
   Rig rig({.write = 3});
   ASSERT_TRUE(rig.AwaitHealthy());

@@ -15,6 +15,8 @@ constexpr LoadShare::Pace kDutyPace{.step = 5s, .patience = 10s};
 constexpr LoadShare::Pace kFilePace{.step = 10s, .patience = 1min};
 // Files are dear to move, so they stay this long with a node that is slow or stalled but not behind.
 constexpr Duration kFileGrace = 20s;
+// Files that fit into a packet still cross a link that drops large ones, each time that it is opened again.
+constexpr uint64_t kLeastFileGain = 16 * kKiB;
 constexpr double kBusyWithRoom = 0.6;
 
 // A disk near its limit is full and not full by turns.
@@ -600,10 +602,15 @@ bool SlowNodeDetector::MayWithholdFiles(const Node& node) const {
 bool SlowNodeDetector::GetsNoFiles(const Patient& patient) {
   const Node& node = *patient.node;
   Chart& chart = *patient.chart;
-  const bool gains = std::exchange(chart.deep_bytes, node.report.deep.deep_bytes) < node.report.deep.deep_bytes ||
-                     node.copied_bytes.rate() > 0;
+  // A large file counts as it is copied, and a new one once it is held.
+  const uint64_t got = node.report.deep.deep_bytes + node.report.deep.copied_bytes;
+  chart.fed_bytes = std::min(chart.fed_bytes, got);
+  const bool gains = got - chart.fed_bytes >= kLeastFileGain;
   const bool excused = withholders_ > 1 || chart.diagnosis.disabled() || node.info().role != Role::kBackup;
-  if (gains || excused || !LacksMostFiles(node)) chart.fed_at = runtime_.Now();
+  if (gains || excused || !LacksMostFiles(node)) {
+    chart.fed_at = runtime_.Now();
+    chart.fed_bytes = got;
+  }
   return runtime_.Now() - chart.fed_at > kFileGrace;
 }
 

@@ -75,10 +75,10 @@ class SlowNodeDetector {
     Instant examined_at;
     Instant usual_at;  // When it last did not stand out.
     Instant named_until;
-    Duration name_lasts{};    // It grows for a node that is named again and again.
-    Instant late_loop_until;  // Its loop explains its link's delay.
-    Instant fed_at;           // When it last got a file, had most of them, or had an excuse.
-    uint64_t deep_bytes = 0;
+    Duration name_lasts{};              // It grows for a node that is named again and again.
+    Instant late_loop_until;            // Its loop explains its link's delay.
+    Instant fed_at;                     // When it last got files, had most of them, or had an excuse.
+    uint64_t fed_bytes = 0;             // What it had got by then.
     std::optional<Instant> slow_since;  // While it is named.
     bool relieved = false;              // Its last cut was for slowness.
     Instant clients_until;              // It counts as having clients.
