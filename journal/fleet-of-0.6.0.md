@@ -98,6 +98,9 @@ answer.** Of 1% of the meters, every key was read back. It missed the goals for 
 | A killed owner pauses writes for under 1 s | **Missed narrowly:** 1.07 s, as a pipeline sees it, for a machine with two owners |
 | A merge node that is frozen for 30 s changes nothing | Not shown: the freeze fell into a wave of merges |
 
+Over all ten minutes, the p50 and p99 were 6.5 and 32 ms for a bare round trip, 41 and 210 for a lone write, 66 and 647
+for a read, and 332 and 1,409 for a `RANGE`. [The summary](../benchmarks/results/fleet-0.6.0-run2.json) has every phase.
+
 It did not have TLS, added nodes or a power cut, and its values are small: 0.4 TB, and not 30.
 
 ### Where the time went

@@ -97,3 +97,6 @@ The checker has no excuse for that close, so a plain seed could fail in this way
 
 Each test of `LongBeats` and `NoisyLinks` was seen to fail with its rule taken out. `WriteQueue::Judge` and
 `WriteDeadlines` were compared with the old code branch by branch, and give the same refusals in the same order.
+
+On an idle machine, 20,000 plain `SET`s a second through a gateway had a p99 of 6.9 to 7.0 ms before this change and the
+gateway's rounds, and 16.6 ms after them, in three runs of each. The newer cluster held 2.4 GB, against 0.8.

@@ -10,4 +10,4 @@ Sixteen copies at a time failed 8 times, and 6 times on the program from before 
 **Cause.** A backup loses its share if it gets no files for 20 s. The link broke and was opened again every 6 s, and a
 file of a few hundred bytes sometimes crossed it before the first large packet. Any gain began the 20 s again.
 
-**Fix.** Only a gain of 16 KiB counts. `ABackupThatGetsOnlyFilesOfOnePacketLosesItsShare` holds that.
+**Fix.** Only a gain of 16 KiB counts, or 8 KiB of old files, which count as they are copied and again once they are held. `ABackupThatGetsOnlyFilesOfOnePacketLosesItsShare` holds that.
