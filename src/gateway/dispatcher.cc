@@ -190,6 +190,7 @@ inline void Dispatcher::Judge(const Command& command, Args args) {
     verdict_ = quarantine_check_.Judge(write_);
   } else if (command.verb == resp::Verb::kExec && in_transaction()) {
     write_ = {watched_slot().value_or(queued_slot_), true, queued_writes_, Begun().watched};
+    if (write_.keyless() && args.size() > 2) write_.slot = SlotOf(args[2]);  // The key of its first condition.
     // A check-and-set that is run again may write other keys, but it watches the same.
     if (write_.guarded()) write_.changed.insert(write_.changed.end(), write_.watched.begin(), write_.watched.end());
     verdict_ = quarantine_check_.Judge(write_);

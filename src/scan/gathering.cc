@@ -257,7 +257,7 @@ void Gathering::OnLocated() {
     sizing_ = Sizing::kByTags;
     return CutInTurn();
   }
-  const bool worth_survey = !few_tags_ && !(samples() && query_.limit > kMostSurveyedKeys);
+  const bool worth_survey = !few_tags_ && !query_.counts && !(samples() && query_.limit > kMostSurveyedKeys);
   if ((!worth_survey && !must_survey_) || located_.empty() || survey_stopped_) return CutInTurn();
   // Two nodes may name a shard that is moving.
   std::ranges::sort(located_);
@@ -475,7 +475,7 @@ void Gathering::FetchStep() {
 void Gathering::OnFetched(Result<Answer> step) {
   if (!step) return Retry(std::move(step.error()));
   const bool more = TakeStop(step->rows).has_value();
-  if (page_->count() == 0 && step->rows.size() >= std::min(query_.limit, kTellingRows))
+  if (page_->count() == 0 && !query_.counts && step->rows.size() >= std::min(query_.limit, kTellingRows))
     shared_.rows_per_tag = RowsPerTag(step->rows);
   const uint64_t before = page_->bytes();
   const Result<> added = page_->Add(std::move(step->rows), !more);

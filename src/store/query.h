@@ -32,6 +32,13 @@ struct StepSize {
   bool leads = false;
 };
 
+// Keys are grouped by what lies between their first `prefix_bytes` and the next delimiter, or their end. With no
+// delimiter they are all one group.
+struct Grouping {
+  uint32_t prefix_bytes = 0;
+  std::string delimiter;
+};
+
 // A read of one shard: of `range` if there is one, and else of `keys`.
 struct Query {
   Strings keys;
@@ -62,6 +69,8 @@ struct Query {
   // A range's answer also gets a row for each key that is gone and may remember a version. They count toward `limit`.
   bool with_deletions = false;
   bool as_logged = false;  // The shard's logged time will do, though a deadline in the answer has passed since.
+  // A range's rows may be folded into counts, as counting.h describes. Only with `keys_only`, and with no `limit`.
+  std::optional<Grouping> counts;
 
   bool WantsValue(size_t key) const { return !keys_only && (key >= spares_value.size() || spares_value[key] == 0); }
 };

@@ -5,6 +5,7 @@
 
 #include "base/buffer.h"
 #include "base/bulk.h"
+#include "store/counting.h"
 
 namespace tercet {
 namespace {
@@ -16,6 +17,11 @@ constexpr size_t kMostFramingBytes = 20;  // Of a key and a value.
 }  // namespace
 
 Result<> Collector::Add(std::vector<Row> rows, bool last) {
+  if (counts_) {
+    Fold(*counts_, std::move(rows), rows_);
+    for (; count_ < rows_.size(); ++count_) bytes_ += ReplyBytes(rows_[count_]);
+    return count_ > kMostFoldedRows ? Fail(ReplyTooLarge()) : Result<>();
+  }
   count_ += rows.size();
   for (const Row& row : rows) bytes_ += ReplyBytes(row);
   if (bytes_ > kMaxRequestBytes) return Fail(ReplyTooLarge());

@@ -63,7 +63,8 @@ inline Error ScanTooLong() {
 // Gathers the steps of a range into one answer.
 class Collector {
  public:
-  explicit Collector(const Query& query) : bundles_(query.bundles), keys_only_(query.keys_only) {}
+  explicit Collector(const Query& query)
+      : bundles_(query.bundles), keys_only_(query.keys_only), counts_(query.counts) {}
 
   // Fails if the answer has become too large. A first step that is also the `last` is not bundled.
   Result<> Add(std::vector<Row> rows, bool last);
@@ -76,6 +77,7 @@ class Collector {
 
   bool bundles_;
   bool keys_only_;  // A bundle then has no values.
+  std::optional<Grouping> counts_;
   std::vector<Row> rows_;
   uint64_t count_ = 0;
   uint64_t bytes_ = 0;

@@ -2,6 +2,7 @@
 #include <list>
 
 #include "store/bundle.h"
+#include "store/counting.h"
 #include "store/room.h"
 #include "store/steps.h"
 #include "top/pinned_top.h"
@@ -374,7 +375,7 @@ class RangeRead : public std::enable_shared_from_this<RangeRead> {
 
   void OnPage(Pages& pages, Result<Found> page) {
     waiting_ = false;
-    if (const uint64_t weight = whole_ ? 1 : kGatheredRowWeight; page)
+    if (const uint64_t weight = whole_ || query_.counts ? 1 : kGatheredRowWeight; page)
       pace().Charge(ScanPace::WorkOf(weight * page->rows.size(), weight * ValueBytes(page->rows)) - expected_work_);
     if (const Result<> accepted = pages.Accept(std::move(page)); !accepted) return Finish(Fail(accepted.error()));
     Continue();
@@ -402,6 +403,8 @@ class RangeRead : public std::enable_shared_from_this<RangeRead> {
       if (const Result<> added = whole_->rows.Add(std::move(rows), loose); !added) return Finish(Fail(added.error()));
       if (stop && !MayStopShort()) return GoOn(stop->key != step_start_ || deferred_);
       rows = whole_->rows.Take();
+    } else if (query_.counts) {
+      Fold(*query_.counts, std::exchange(rows, {}), rows);
     }
     if (query_.with_deletions) ShowDeletions(rows);
     if (stop) rows.push_back(std::move(*stop));

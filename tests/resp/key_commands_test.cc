@@ -123,9 +123,11 @@ TEST_F(KeyCommands, ARefusedCommandAbortsItsTransaction) {
 }
 
 TEST_F(KeyCommands, ARefusedExecEndsItsTransaction) {
-  const char* aborted = "-EXECABORT Transaction discarded because of: wrong number of arguments for 'exec' command";
+  const char* aborted =
+      "-EXECABORT Transaction discarded because of: invalid check condition syntax: 'x' is none of IFEQ, IFNE, "
+      "IFNEWER, NX and XX";
   EXPECT_THAT(client.Pipeline({"MULTI", "SET k v", "EXEC x", "GET k", "EXEC x"}),
-              ElementsAre("+OK", "+QUEUED", aborted, "nil", aborted));
+              ElementsAre("+OK", "+QUEUED", aborted, "nil", "-ERR EXEC without MULTI"));
 }
 
 TEST_F(KeyCommands, WhatIsUnsupportedIsNamed) {

@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/hash.h"
 #include "base/slot.h"
+#include "store/counting.h"
 #include "store/room.h"
 
 namespace tercet::resp {
@@ -171,6 +172,7 @@ Answer MemoryBackend::Evaluate(std::optional<ShardId> shard, const Query& query)
     }
     if (query.reverse) std::ranges::reverse(answer.rows);
     answer.rows.resize(std::min<size_t>(answer.rows.size(), query.limit));
+    if (query.counts) Fold(*query.counts, std::exchange(answer.rows, {}), answer.rows);
   }
   for (size_t i = 0; i < answer.rows.size(); ++i) {
     if (!query.WantsValue(i)) answer.rows[i].value = {};

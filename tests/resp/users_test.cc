@@ -135,6 +135,26 @@ TEST_F(Rights, AUsersConnectionsShareItsScanRate) {
   for (TestClient* scanner : scanners) EXPECT_THAT(scanner->Next(25), Each(StartsWith("[{t}k v")));
 }
 
+TEST_F(Rights, ACountNeedsTheRightToReadItsRangeAndIsChargedForItsKeys) {
+  for (int i = 0; i < 100; ++i) backend.Put("{t}r" + std::to_string(i) + std::string(1000, 'k'), "v");
+  TestClient& client = LoggedIn("+@read %R~{t}r* %W~{t}w* scan-rate=100kB");
+  EXPECT_THAT(client.Pipeline({"COUNTPREFIX {t}", "COUNTPREFIX {t}w GROUPBY :"}), Each(StartsWith("-NOPERM")));
+  const Instant began = runtime.Now();
+  for (int i = 0; i < 4; ++i) EXPECT_EQ(client.Call("COUNTPREFIX {t}r"), ":100");
+  EXPECT_THAT(runtime.Now() - began, AllOf(Gt(2800ms), Lt(3200ms)));
+}
+
+TEST_F(Rights, AConditionNeedsItsKeyAndOneOnAValueTheRightToReadIt) {
+  TestClient& client = LoggedIn("+set +multi +exec %W~{t}w* %R~{t}r*");
+  const auto exec = [&client](const std::string& conditions) {
+    return client.Pipeline({"MULTI", "SET {t}w1 v", "EXEC " + conditions}).back();
+  };
+  for (const char* denied : {"IFEQ {t}w v", "NX {t}w IFNE {t}w v", "NX {t}x", "XX {t}x", "IFNEWER {t}x 1"})
+    EXPECT_THAT(exec(denied), StartsWith("-EXECABORT Transaction discarded because of: NOPERM")) << denied;
+  EXPECT_EQ(backend.Get("{t}w1"), std::nullopt);
+  EXPECT_EQ(exec("IFNE {t}r v NX {t}w IFNEWER {t}w 1"), "[+OK]");
+}
+
 TEST_F(Rights, TheScansOfAClientThatHasGoneCostItsUserNothing) {
   backend.Put("{t}k", std::string(10'000, 'v'));
   TestClient& impatient = LoggedIn("+@all ~* scan-rate=100kB");

@@ -86,6 +86,21 @@ TEST(ScanSteps, OwnersStopReadingWhenTheScanHasRunOutOfTime) {
   EXPECT_FALSE(cluster.AnyPins());
 }
 
+// These owners send plain rows, as those of release 0.5.0 do.
+TEST(ScanSteps, ACountThatLostItsSnapshotBeginsAgainFromZero) {
+  Cluster cluster(1, 4);
+  Fill(cluster, 4, 100, 1);
+  cluster.List();
+  cluster.world.ForceChaos("scan.tiny_step", true);
+  for (FakeOwner& owner : cluster.owners) owner.step_time = 10ms;
+  cluster.world.After(100ms, [&cluster] { cluster.OwnerOf("{00003}").next_step_fails = {Code::kStale, "moved past"}; });
+  const Answer answer = cluster.Scan({.range = KeyRange{}, .keys_only = true, .counts = Grouping{}}).value();
+  ASSERT_EQ(answer.rows.size(), 1U);
+  EXPECT_EQ(answer.rows[0].bundled, 400U);
+  EXPECT_EQ(answer.rows[0].size, 400U * 12);
+  EXPECT_EQ(cluster.world.counter("scan.retried"), 1U);
+}
+
 TEST(ScanSteps, AScanThatLostItsSnapshotAndRanOutOfTimeSaysSo) {
   Cluster cluster(1, 4);
   Fill(cluster, 4, 1000, 500);

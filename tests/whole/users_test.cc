@@ -28,6 +28,20 @@ TEST_F(Keyrings, OpenConnectionsGetNewRights) {
   ExpectService(app);
 }
 
+TEST_F(Keyrings, ConditionsNeedNoRightToWatchAndDoNotWidenVersionedOnly) {
+  const auto exec = [this](const probe::Command& step, const probe::Command& last) {
+    app.Call({"MULTI"});
+    app.Call(step);
+    return app.Call(last);
+  };
+  Spread(users, "user app on >old %W~{t}w* +@all -watch");
+  EXPECT_EQ(exec({"SET", "{t}w", "v"}, {"EXEC", "NX", "{t}w"}), "[OK]");
+  EXPECT_THAT(exec({"SET", "{t}w", "x"}, {"EXEC", "IFEQ", "{t}w", "v"}), HasSubstr("NOPERM"));
+  Spread(users, "user app on >old ~* +@all versioned-only");
+  EXPECT_THAT(exec({"SET", "{t}w", "x", "IFNEWER", "1"}, {"EXEC", "IFNEWER", "{t}w", "1"}), StartsWith("-EXECABORT"));
+  EXPECT_EQ(exec({"GET", "{t}w"}, {"EXEC", "IFNEWER", "{t}w", "1"}), "[v]");
+}
+
 TEST_F(Keyrings, WaitingScansAreJudgedAgainWhenRightsNarrow) {
   Spread(users, "user app on >old ~{t}* +@all scan-rate=100kB");
   ASSERT_EQ(app.Call({"MSET", "{t}a", std::string(5000, 'v'), "{t}b", std::string(5000, 'v')}), "OK");

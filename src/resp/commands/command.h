@@ -28,8 +28,8 @@ struct Request;  // See keyless.h.
 enum class Verb : uint8_t {
   kOther,
   kSet, kSetEx, kPsetEx, kMset, kGet, kMget,
-  kPrefix, kRange, kScan, kDbsize, kScanFrom, kCountFrom, kExportFrom,
-  kMulti, kExec, kDiscard, kWatch, kUnwatch,
+  kPrefix, kCountPrefix, kRange, kScan, kDbsize, kScanFrom, kCountFrom, kExportFrom,
+  kMulti, kExec, kDiscard, kWatch, kUnwatch, kCondition,
   kAuth, kHello, kQuit, kReset, kAsking, kInfo,
 };
 // clang-format on

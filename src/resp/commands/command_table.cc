@@ -27,6 +27,7 @@ class Table {
              RangeDeletionCommands(),
              ScanCommands(),
              TransactionCommands(),
+             ConditionCommands(),
              ConnectionCommands(),
              ServerCommands(),
              AclCommands(),

@@ -18,6 +18,7 @@ std::span<const Command> ExpiryCommands();
 std::span<const Command> ImportCommands();
 std::span<const Command> ScanCommands();
 std::span<const Command> TransactionCommands();
+std::span<const Command> ConditionCommands();
 std::span<const Command> ConnectionCommands();
 std::span<const Command> ServerCommands();
 std::span<const Command> AclCommands();

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/slot.h"
+#include "resp/commands/conditions.h"
 #include "resp/protocol/bounds.h"
 
 namespace tercet::resp {
@@ -28,6 +29,11 @@ std::string NotInMulti(std::string_view name) {
   return fmt::format("ERR Command '{}' not allowed inside a transaction", name);
 }
 
+std::string Discarded(std::string_view error) {
+  if (error.starts_with("ERR ")) error.remove_prefix(4);
+  return fmt::format("EXECABORT Transaction discarded because of: {}", error);
+}
+
 constexpr std::string_view kWatchesOtherSlot =
     "CROSSSLOT Keys in request don't hash to the slot of the watched keys; give them all one {tag}, or send UNWATCH";
 
@@ -41,7 +47,7 @@ inline bool Intake::MustWait(const Command& command) const {
 
 [[gnu::always_inline]] inline void Intake::Run(const Command& command, Args args) {
   if (OpensOrEndsMulti(command)) {
-    RunTransactionCommand(command.verb);
+    RunTransactionCommand(command.verb, args);
     client_.card->set_in_multi(in_transaction());
   } else if (multi_ && command.verb != Verb::kQuit && command.verb != Verb::kReset) {
     Queue(command, args);
@@ -81,7 +87,7 @@ bool Intake::Take(const Command* command, Args args) {
 
 // A gateway wraps a WATCH in MULTI too. And were its MULTI denied, the commands behind would run one by one.
 bool Intake::CheckRights(const Command& command, Args args) {
-  if (client_.via_gateway && OpensOrEndsMulti(command)) return true;
+  if (client_.via_gateway && OpensOrEndsMulti(command) && args.size() == 1) return true;
   uint64_t steps = 0;
   const std::optional<Denial> denial =
       client_.permit->Check(command, args, in_transaction(), multi_ ? multi_->match_steps : steps);
@@ -120,8 +126,7 @@ void Intake::Skip(Args args) {
 void Intake::Reject(const Command& command, std::string_view error) {
   if (command.verb != Verb::kExec) return Refuse(error);
   EndTransaction();
-  if (error.starts_with("ERR ")) error.remove_prefix(4);
-  SendError(fmt::format("EXECABORT Transaction discarded because of: {}", error));
+  SendError(Discarded(error));
 }
 
 bool Intake::CountKeys(size_t keys) {
@@ -154,8 +159,7 @@ void Intake::Queue(const Command& command, Args args) {
   if (IsOnKeys(command) && command.job == nullptr) {
     const std::optional<Slot> slot = CheckKeys(command, args);
     if (!slot) return;
-    multi_->crosses_slots |= multi_->slot && multi_->slot != slot;
-    multi_->slot = slot;
+    multi_->AddSlot(*slot);
     multi_->writes |= command.group == Group::kWrite;
   } else if (!command.in_multi) {
     return Refuse(fmt::format("ERR the '{}' command is not supported inside MULTI", command.name));
@@ -166,23 +170,30 @@ void Intake::Queue(const Command& command, Args args) {
   error ? Refuse(*error) : SendQueued();
 }
 
-void Intake::RunTransactionCommand(Verb verb) {
+void Intake::RunTransactionCommand(Verb verb, Args args) {
   if (verb == Verb::kMulti) {
     if (multi_) return Refuse(NotInMulti("multi"));
     multi_ = Multi{.permit = client_.permit};
     return SendOk();
   }
-  const std::optional<Multi> multi = std::exchange(multi_, std::nullopt);
+  std::optional<Multi> multi = std::exchange(multi_, std::nullopt);
   if (!multi) return SendError(verb == Verb::kExec ? "ERR EXEC without MULTI" : "ERR DISCARD without MULTI");
-  verb == Verb::kExec ? Exec(*multi) : SendOk();
+  verb == Verb::kExec ? Exec(*multi, args.subspan(1)) : SendOk();
   ClearTransaction();
   watched_.Clear();
 }
 
-void Intake::Exec(const Multi& multi) {
+void Intake::Exec(Multi& multi, Args conditions) {
   if (multi.spoilt) return SendError("EXECABORT Transaction discarded because of previous errors.");
   if (judges_last() && multi.permit != client_.permit && !client_.permit->Includes(*multi.permit)) {
     return SendError("EXECABORT Transaction discarded because of: NOPERM the user has lost rights since MULTI");
+  }
+  while (!conditions.empty()) {
+    const Parse<Guard> guard = TakeCondition(conditions);
+    if (!guard) return SendError(Discarded(guard.error().reply));
+    if (++multi.keys > kMaxKeys) return SendError(Discarded(kTooManyKeys));
+    multi.AddSlot(SlotOf(guard->key()));
+    if (const auto error = Enqueue(*guard->command, guard->args())) return SendError(*error);
   }
   if (multi.crosses_slots) return SendError(kCrossSlot);
   if (watched_.empty()) return RunTransaction(multi.slot, multi.writes);

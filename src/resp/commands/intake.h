@@ -39,7 +39,9 @@ class Intake {
   void set_overdue(bool overdue) { overdue_ = overdue; }
 
   // About how many keys the command would work on.
-  size_t Weight(Args args) const { return multi_ && Is(args[0], "exec") ? multi_->keys : args.size(); }
+  size_t Weight(Args args) const {
+    return multi_ && Is(args[0], "exec") ? multi_->keys + args.size() / 2 : args.size();
+  }
   // Whether it has sent nothing but logins and writes, as a bulk load does. Libraries introduce themselves.
   bool only_loads() const { return only_loads_; }
   bool in_transaction() const { return multi_.has_value(); }
@@ -61,6 +63,11 @@ class Intake {
     size_t keys = 0;           // A command with none counts as one.
     SharedPermit permit;       // The client's when it began.
     uint64_t match_steps = 0;  // See Permit::Check.
+
+    void AddSlot(Slot other) {
+      crosses_slots |= slot && slot != other;
+      slot = other;
+    }
   };
 
   // The error for every command that touches data. Empty if the client may do that here.
@@ -94,8 +101,8 @@ class Intake {
   void SpoilTransaction();
   void EndTransaction();
   void Queue(const Command& command, Args args);
-  void RunTransactionCommand(Verb verb);
-  void Exec(const Multi& multi);
+  void RunTransactionCommand(Verb verb, Args args);
+  void Exec(Multi& multi, Args conditions);
   void Watch(const Command& command, Args args);
   std::optional<std::string> EnqueueGuard(std::string_view name, std::string_view key, uint64_t id);
   void Reject(const Command& command, std::string_view error);

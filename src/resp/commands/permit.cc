@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "resp/commands/conditions.h"
 #include "resp/commands/key_estimate.h"
 #include "resp/commands/privileges.h"
 #include "resp/commands/versioned.h"
@@ -78,7 +79,13 @@ std::optional<Denial> Permit::Check(const Command& command, Args args, bool in_t
                               "DELIFNEWER, or with SET IFNEWER that has neither GET nor KEEPTTL",
                               user())};
   }
-  const Use use{privilege.reads || (command.verb == Verb::kSet && SetReads(args)), command.group == Group::kWrite};
+  for (Args rest = args.subspan(1); command.verb == Verb::kExec && !rest.empty();) {
+    const Parse<Guard> guard = TakeCondition(rest);
+    if (!guard) break;  // It is refused later.
+    if (std::optional<Denial> denial = Check(*guard->command, guard->args(), in_transaction, steps)) return denial;
+  }
+  const bool reads = command.verb == Verb::kCondition ? command.needs == Needs::kValue : privilege.reads;
+  const Use use{reads || (command.verb == Verb::kSet && SetReads(args)), command.group == Group::kWrite};
   if (command.verb == Verb::kInfo && NamesSection(args, "keyspace") && !MayReadAll())
     return Denial{kKey, "", "NOPERM No permissions to access a key: counting keys takes the right to read them all"};
   if (command.works_on_range()) {

@@ -14,7 +14,7 @@ namespace {
 constexpr std::string_view kKeyspace =
     "del unlink exists type touch expire pexpire expireat pexpireat ttl pttl expiretime pexpiretime persist scan "
     "dbsize "
-    "delifnewer getversion delprefix delrange";
+    "delifnewer getversion delprefix delrange countprefix";
 // Any other is in @slow.
 constexpr std::string_view kFast =
     "get mget strlen getset getdel getex setnx append incr incrby decr decrby incrbyfloat unlink delifeq exists type "
@@ -85,7 +85,8 @@ class PrivilegeTable {
   std::span<const CommandPrivilege> all() const { return all_; }
 
   size_t Find(const Command& command, Args args) const {
-    const size_t own = places_.at(command.guard != nullptr ? FindCommand("watch") : &command);
+    const size_t own = places_.at(
+        command.guard == nullptr ? &command : FindCommand(command.verb == Verb::kCondition ? "exec" : "watch"));
     for (size_t place = own + 1; args.size() > 1 && place < all_.size() && all_[place].command == &command; ++place) {
       if (Is(args[1], all_[place].subcommand)) return place;
     }

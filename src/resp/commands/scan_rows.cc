@@ -12,6 +12,8 @@ constexpr auto kScanRows = std::to_array<Command>({
     {.name = "prefix", .arity = -2, .group = Group::kScan, .verb = Verb::kPrefix, .keys = Keys::kFirst,
      .reach = Reach::kPrefix,
      .summary = "Returns the pairs under a prefix. Options: AFTER, LIMIT, REV, NOVALUES, WITHVERSIONS."},
+    {.name = "countprefix", .arity = -2, .group = Group::kScan, .verb = Verb::kCountPrefix, .keys = Keys::kFirst,
+     .reach = Reach::kPrefix, .summary = "Counts the keys under a prefix, at one instant. Option: GROUPBY delimiter."},
     {.name = "range", .arity = -3, .group = Group::kScan, .verb = Verb::kRange, .keys = Keys::kFirst,
      .reach = Reach::kRange,
      .summary = "Returns the pairs in [start, end). Options: AFTER, LIMIT, REV, NOVALUES, WITHVERSIONS."},

@@ -21,7 +21,8 @@ std::optional<std::string> Transaction::Add(const Command& command, Args args) {
     AddReply(reply);
     return std::nullopt;
   }
-  writes_ |= command.group == Group::kWrite;
+  // A watch begins and ends at a place in the log. A condition only reads.
+  writes_ |= command.group == Group::kWrite || (command.guard != nullptr && command.verb != Verb::kCondition);
   reads_ |= plan->needs != Needs::kNothing;
   shows_versions_ |= plan->needs == Needs::kVersion;
   newer_ = plan->newer;

@@ -36,7 +36,7 @@ class Transaction {
   size_t bytes() const { return step_bytes() + cells_.capacity() * sizeof(Cell); }
   bool has_keys() const { return !cells_.empty(); }
   // Whether it needs a place in the log.
-  bool writes() const { return writes_ || guards_ > 0; }
+  bool writes() const { return writes_; }
   bool only_deletes() const { return only_deletes_; }
   // Whether the outcome depends on what is stored.
   bool reads() const { return reads_; }

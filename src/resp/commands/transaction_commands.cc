@@ -24,8 +24,8 @@ void Unwatch(const Request& /*request*/, Reply& reply) { reply.Ok(); }
 constexpr auto kTransactionRows = std::to_array<Command>({
     {.name = "multi", .arity = 1, .group = Group::kTransaction, .verb = Verb::kMulti,
      .summary = "Starts a transaction on one slot."},
-    {.name = "exec", .arity = 1, .group = Group::kTransaction, .verb = Verb::kExec,
-     .summary = "Runs the transaction, atomically, unless a watched key has changed."},
+    {.name = "exec", .arity = -1, .group = Group::kTransaction, .verb = Verb::kExec,
+     .summary = "Runs the transaction, atomically, if its watches and conditions hold: IFEQ, IFNE, IFNEWER, NX, XX."},
     {.name = "discard", .arity = 1, .group = Group::kTransaction, .verb = Verb::kDiscard,
      .summary = "Drops the transaction."},
     {.name = "watch", .arity = -2, .group = Group::kTransaction, .verb = Verb::kWatch, .keys = Keys::kAll,

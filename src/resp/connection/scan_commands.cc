@@ -7,6 +7,7 @@
 
 #include "base/slot.h"
 #include "resp/commands/cell.h"
+#include "resp/connection/count_prefix.h"
 #include "resp/protocol/glob.h"
 #include "store/key.h"
 #include "store/steps.h"
@@ -94,6 +95,20 @@ bool ContinueAfter(KeyRange& range, std::string_view key, bool reverse) {
   return !reverse || !key.empty();
 }
 
+// Has the job read one slot if its range lies in one tag, and else all shards.
+std::shared_ptr<Job> Routed(std::shared_ptr<Job> job, Verb verb, Args args, const Client& client,
+                            const Context& context) {
+  const Slot slot = SlotOf(args[1]);
+  const bool one_slot = SlotOfScan(verb, args).has_value();
+  if (!one_slot && context.options.role == Role::kBackup && !client.read_mode.from_backup) {
+    return Refused(client, context.topology.Refusal({Code::kMoved}, slot));
+  }
+  job->kind = one_slot ? Job::Kind::kRead : Job::Kind::kBarrier;
+  job->slot = slot;
+  job->read_mode = client.read_mode;
+  return job;
+}
+
 std::shared_ptr<Job> MakeRange(Verb verb, Args args, const Client& client, const Context& context) {
   const bool prefix = verb == Verb::kPrefix;
   Query query;
@@ -129,21 +144,13 @@ std::shared_ptr<Job> MakeRange(Verb verb, Args args, const Client& client, const
     nothing->reply.Array(0);
     return nothing;
   }
-  const Slot slot = SlotOf(args[1]);
-  const bool one_slot = SlotOfScan(verb, args).has_value();
-  if (!one_slot && context.options.role == Role::kBackup && !client.read_mode.from_backup) {
-    return Refused(client, context.topology.Refusal({Code::kMoved}, slot));
-  }
   const size_t bytes = range.start.size() + range.end.size();
   query.range = std::move(range);
   query.keys_only = !columns.value;
   query.bundles = columns.bundle();
   if (!query.bundles) query.limit = std::min<uint32_t>(query.limit, kMaxKeys + 1);
-  auto job = std::make_shared<RangeJob>(client.protocol, std::move(query), columns, bytes);
-  job->kind = one_slot ? Job::Kind::kRead : Job::Kind::kBarrier;
-  job->slot = slot;
-  job->read_mode = client.read_mode;
-  return job;
+  return Routed(std::make_shared<RangeJob>(client.protocol, std::move(query), columns, bytes), verb, args, client,
+                context);
 }
 
 using Place = CursorTable::Place;
@@ -480,13 +487,17 @@ void ReplyPlace(const std::optional<Place>& rest, Reply& reply) {
 }
 
 std::optional<Slot> SlotOfScan(Verb verb, Args args) {
-  if (verb != Verb::kPrefix && verb != Verb::kRange) return std::nullopt;
-  const std::string_view common = verb == Verb::kPrefix ? args[1] : args[1].substr(0, CommonPrefix(args[1], args[2]));
+  if (verb != Verb::kPrefix && verb != Verb::kCountPrefix && verb != Verb::kRange) return std::nullopt;
+  const std::string_view common = verb != Verb::kRange ? args[1] : args[1].substr(0, CommonPrefix(args[1], args[2]));
   return TagOf(common) ? std::optional(SlotOf(common)) : std::nullopt;
 }
 
 std::shared_ptr<Job> MakeScan(Verb verb, Args args, const Client& client, Context& context) {
   if (IsWalk(verb)) return MakeWalk(verb, args, client, context);
+  if (verb == Verb::kCountPrefix) {
+    Parse<std::shared_ptr<Job>> job = CountPrefix(args, client.protocol);
+    return job ? Routed(std::move(*job), verb, args, client, context) : Refused(client, job.error().reply);
+  }
   if (verb != Verb::kDbsize) return MakeRange(verb, args, client, context);
   return std::make_shared<SizeJob>(client.protocol, context);
 }

@@ -16,7 +16,7 @@ inline bool IsWalk(Verb verb) {
 // Begins the reply to SCANFROM or COUNTFROM: where to go on, or two nils at the end. What was found follows.
 void ReplyPlace(const std::optional<CursorTable::Place>& rest, Reply& reply);
 
-// The slot of a PREFIX or RANGE that stays inside one {tag}. Requires: the arity is right.
+// The slot of a PREFIX, COUNTPREFIX or RANGE that stays inside one {tag}. Requires: the arity is right.
 std::optional<Slot> SlotOfScan(Verb verb, Args args);
 
 // The job for a command of Group::kScan whose arity is right. A mistake in it gives a job that only replies.

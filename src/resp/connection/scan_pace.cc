@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "store/counting.h"
+
 namespace tercet::resp {
 namespace {
 
@@ -48,10 +50,11 @@ void ScanPace::Advance() {
 void ScanPace::Start(Scan scan) {
   ++running_;
   started_at_ = repaid_at_;
-  AnswerCallback done = life_.Bind([this, done = std::move(scan.done)](const Result<Answer>& answer) mutable {
+  AnswerCallback done = life_.Bind([this, counts = scan.query.counts.has_value(),
+                                    done = std::move(scan.done)](const Result<Answer>& answer) mutable {
     size_t bytes = 0;
     for (const Row& row : answer ? std::span<const Row>(answer->rows) : std::span<const Row>()) {
-      bytes += row.key.size() + row.value.size();
+      bytes += counts ? KeyBytesIn(row) : row.key.size() + row.value.size();
     }
     Repay();
     debt_bytes_ += static_cast<double>(bytes);
