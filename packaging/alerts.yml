@@ -67,6 +67,17 @@ groups:
           summary: "The debt of {{ $labels.instance }} is {{ $value | humanizePercentage }} of its limit."
           action: "Add nodes of the role that tercet status names as the bottleneck."
 
+      - alert: TercetMergeDebtRising
+        # It rises and falls with every merge, so this compares its troughs. One step up does not last long enough.
+        expr: >
+          min_over_time(tercet_node_merge_debt_bytes[2m])
+          - min_over_time(tercet_node_merge_debt_bytes[2m] offset 2m) > 32 * 2^20
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The merge debt of {{ $labels.instance }} keeps rising."
+          action: "Add merge nodes, unless the surge will end soon."
+
       - alert: TercetWritesRefused
         # From the counters, since a rate of the last half second misses refusals that come and go.
         expr: sum by (job) (increase(tercet_node_refused_writes_total[2m])) > 0

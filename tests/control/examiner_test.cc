@@ -499,6 +499,23 @@ TEST_F(Examination, TheBottleneckIsSteadyThroughShortSpellsAndClearsAMinuteAfter
   EXPECT_EQ(rig.Status()["bottleneck"], "None: every role keeps up.");
 }
 
+TEST_F(Examination, TheAdviceToAddNodesEndsWithTheLoad) {
+  const auto advises_after = [this](Duration time, uint64_t rate, uint64_t p99_us) {
+    for (const Instant end = rig.world.Now() + time; rig.world.Now() < end; rig.world.RunFor(100ms)) {
+      for (const char* name : {"write-1", "write-2", "write-3", "write-4"}) {
+        rig[name].node->base.load.writes += rate / 10;
+        rig[name].node->base.load.commit_p99_us = p99_us;
+        VitalsOf(name).loop_delay_us = p99_us / 20;
+      }
+    }
+    return rig.Status()["add_role"] == "write";
+  };
+  EXPECT_TRUE(advises_after(20s, 100'000, 40'000));
+  EXPECT_TRUE(advises_after(20s, 90'000, 20'000));
+  EXPECT_TRUE(advises_after(5s, 100'000, 40'000));
+  EXPECT_FALSE(advises_after(7s, 1000, 5000));
+}
+
 TEST_F(Examination, SlowSyncsAreNoReasonToAddNodes) {
   for (const auto& [name, seat] : rig.seats()) {
     VitalsOf(name).disk_delay_us = 30'000;

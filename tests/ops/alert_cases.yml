@@ -391,3 +391,21 @@ tests:
               summary: The gateway a has crashed.
               action: Read its log.
       - {alertname: TercetGatewayCrashed, eval_time: 75m}
+
+  - interval: 1m
+    input_series:
+      - {series: 'tercet_node_merge_debt_bytes{instance="rising"}', values: 0x9 1e8+1e8x19 2e9-1e8x19}
+      - {series: 'tercet_node_merge_debt_bytes{instance="one step"}', values: 0x9 9e9x39}
+      - {series: 'tercet_node_merge_debt_bytes{instance="creeping"}', values: 0+1e6x49}
+      - series: 'tercet_node_merge_debt_bytes{instance="waves"}'
+        values: 0x9 0+1e9x3 0+1e9x3 0+1e9x3 0+1e9x3 0+1e9x3 0+1e9x3 0+1e9x3
+    alert_rule_test:
+      - {alertname: TercetMergeDebtRising, eval_time: 14m}
+      - alertname: TercetMergeDebtRising
+        eval_time: 18m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: rising}
+            exp_annotations:
+              summary: The merge debt of rising keeps rising.
+              action: Add merge nodes, unless the surge will end soon.
+      - {alertname: TercetMergeDebtRising, eval_time: 34m}

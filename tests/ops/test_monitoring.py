@@ -36,6 +36,18 @@ def test_every_process_is_healthy_and_has_valid_metrics(pages):
         promtool("check", "metrics", input=page["metrics"])
 
 
+def test_the_metric_names_the_role_to_add_for_as_long_as_status_does(tmp_path):
+    with Cluster(tmp_path / "cluster", shards=4, merge=1) as cluster:
+        def advice():
+            page = cluster.page("control-1", "metrics")
+            return dict(re.findall(r'(?m)^tercet_cluster_add_role\{role="(\w+)"\} (\d)$', page))
+
+        cluster.kill("merge-1")
+        wait_until(lambda: advice() == {"write": "0", "merge": "1", "backup": "0"}, what="the advice")
+        cluster.start("merge-1")
+        wait_until(lambda: advice() == {"write": "0", "merge": "0", "backup": "0"}, what="its end")
+
+
 def test_the_rules_are_valid_and_fire_when_they_should():
     promtool("check", "rules", RULES)
     promtool("test", "rules", CASES)

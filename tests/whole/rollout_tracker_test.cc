@@ -98,6 +98,29 @@ TEST_P(RolloutTracker, IsExactThroughFailoversLostRepliesAndAResize) {
   EXPECT_GT(world.counter("resp.link.answered_from_log"), 0);
 }
 
+struct ColdKeys : GatewayScript {};
+
+// Only keys whose stored state can matter are looked up.
+TEST_F(ColdKeys, EachStepOfATransactionSeesWhatItNeeds) {
+  const auto exec = [this](const std::vector<Command>& commands) {
+    HandOver();
+    std::string last = app.Call({"MULTI"});
+    for (const Command& command : commands) last = app.Call(command);
+    return last;
+  };
+  ASSERT_EQ(app.Call({"SET", "{k}a", "1", "IFNEWER", "10"}), "OK");
+  ASSERT_EQ(app.Call({"MSET", "{k}b", "1", "{k}c", "1"}), "OK");
+  EXPECT_EQ(exec({{"SET", "{k}a", "2", "IFNEWER", "20"}, {"EXEC", "IFNEWER", "{k}a", "10"}}), "(nil)");
+  EXPECT_EQ(exec({{"SET", "{k}a", "2", "IFNEWER", "9"}, {"EXEC", "IFNEWER", "{k}a", "20"}}), "[(nil)]");
+  EXPECT_EQ(exec({{"SET", "{k}b", "2"}, {"EXEC", "NX", "{k}b", "IFNEWER", "{k}a", "20"}}), "(nil)");
+  EXPECT_EQ(exec({{"GETVERSION", "{k}a"}, {"EXEC", "IFNEWER", "{k}a", "20"}}), "[10]");
+  EXPECT_EQ(exec({{"SET", "{k}b", "2"}, {"DEL", "{k}c"}, {"EXEC", "IFNEWER", "{k}a", "20"}}), "[OK, :1]");
+  const uint64_t peeks = world.counter("top.peeked_in_runs");
+  EXPECT_EQ(exec({{"SET", "{k}a", "3", "IFNEWER", "20"}, {"SET", "{k}d", "3"}, {"EXEC", "IFNEWER", "{k}a", "20"}}),
+            "[OK, OK]");
+  EXPECT_EQ(world.counter("top.peeked_in_runs"), peeks);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, RolloutTracker, testing::Range<uint64_t>(1, 7));
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "control/health/symptoms.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tercet::control {
 namespace {
@@ -8,6 +9,8 @@ namespace {
 constexpr Duration kEvidenceNeeded = 3s;
 // So a symptom that shows a third of the time or more stays.
 constexpr int kFadesSlowerBy = 2;
+
+constexpr Duration kLoadGoneAfter = 5s;
 
 // Latency comes and goes in longer spells than debt does, and only status goes by it.
 Duration MostEvidence(Symptom symptom) { return symptom >= Symptom::kSlowCommits ? 30s : kEvidenceNeeded; }
@@ -43,7 +46,27 @@ bool Shows(const NodeReport& report, Symptom symptom) {
   return false;
 }
 
+bool Symptoms::LoadHasGone(const NodeReport& report, Duration elapsed) {
+  const uint64_t total = report.load.writes + report.load.reads;
+  const uint64_t before = std::exchange(requests_, total);
+  // A first report counts all since the node's start.
+  const auto requests = static_cast<double>(before == 0 || total < before ? 0 : total - before);
+  if (Shows(report, Symptom::kSlowCommits)) {
+    // A moving average, since reports come at their own pace.
+    const Duration span = std::max(elapsed, kEvidenceNeeded);
+    slow_rate_ += (requests - slow_rate_ * Seconds(elapsed)) / Seconds(span);
+    fast_for_ = {};
+    fast_requests_ = 0;
+    return false;
+  }
+  fast_for_ += elapsed;
+  fast_requests_ += requests;
+  return fast_for_ >= kLoadGoneAfter && 2 * fast_requests_ < slow_rate_ * Seconds(fast_for_);
+}
+
 void Symptoms::Note(const NodeReport& report, Duration elapsed) {
+  // Its long memory is for a steady load. After a surge it would go on advising nodes that nobody needs.
+  if (LoadHasGone(report, elapsed)) latches_[static_cast<size_t>(Symptom::kSlowCommits)] = {};
   for (size_t i = 0; i < latches_.size(); ++i) {
     Latch& latch = latches_[i];
     const auto symptom = static_cast<Symptom>(i);

@@ -35,6 +35,13 @@ class Symptoms {
     bool on = false;
   };
 
+  // Whether commits have been fast for some seconds, at under half the load at which they were slow.
+  bool LoadHasGone(const NodeReport& report, Duration elapsed);
+
+  uint64_t requests_ = 0;  // The node's count, in its last report.
+  double slow_rate_ = 0;   // Requests a second, while commits were last slow.
+  Duration fast_for_{};
+  double fast_requests_ = 0;  // In that time.
   std::array<Latch, static_cast<size_t>(Symptom::kSlowRoundTrips) + 1> latches_;
 };
 

@@ -92,7 +92,11 @@ std::string RenderGauges(const Json& status, const std::vector<NodeRow>& rows) {
     debt_ratio = std::max(debt_ratio, Ratio(row.debt_bytes(), row.load().debt_limit_bytes, 0));
   }
   metrics.Gauge("tercet_cluster_debt_ratio", "The highest debt of a write node, against its limit.", debt_ratio);
-  for (const char* role : {"write", "merge", "backup"}) AddRole(metrics, rows, role);
+  for (const char* role : {"write", "merge", "backup"}) {
+    AddRole(metrics, rows, role);
+    metrics.Gauge("tercet_cluster_add_role", "1 for the role of which another node would help.",
+                  status["add_role"] == role ? 1 : 0, {{"role", role}});
+  }
   AddArchiveGauges(status["archive"], metrics);
   AddRestoreGauges(status["restore"], metrics);
   return metrics.Text();

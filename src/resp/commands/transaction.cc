@@ -25,11 +25,11 @@ std::optional<std::string> Transaction::Add(const Command& command, Args args) {
   writes_ |= command.group == Group::kWrite || (command.guard != nullptr && command.verb != Verb::kCondition);
   reads_ |= plan->needs != Needs::kNothing;
   shows_versions_ |= plan->needs == Needs::kVersion;
-  newer_ = plan->newer;
   timing_ = std::max(timing_, plan->timing);
   deadlines_.Add(plan->deadline);
   if (command.guard != nullptr) ++guards_;
-  Push({&command, plan->needs}, args.subspan(1));
+  const uint64_t newer = plan->needs == Needs::kNothing ? UINT64_MAX : plan->newer.value_or(0);
+  Push({.command = &command, .needs = plan->needs, .newer = newer}, args.subspan(1));
   return std::nullopt;
 }
 
@@ -82,8 +82,20 @@ Query Transaction::MakeQuery() const {
       });
     }
   }
-  if (steps_.size() == 1 && newer_) query.newer = {*newer_};
+  if (query.keys_only && reads_ && std::ranges::any_of(steps_, &Step::newer)) query.newer = LeastVersionsThatMatter();
   return query;
+}
+
+// So a key that is only overwritten, or compared with a version above all stored ones, is not looked up.
+std::vector<uint64_t> Transaction::LeastVersionsThatMatter() const {
+  std::vector<uint64_t> versions(cells_.size(), UINT64_MAX);
+  for (const Step& step : steps_) {
+    ForEachKey(step, [&](std::string_view key) {
+      uint64_t& least = versions[PlaceOf({cells_.data(), cells_.size()}, key)];
+      least = std::min(least, step.newer);
+    });
+  }
+  return versions;
 }
 
 void Transaction::Load(std::span<const Row> rows) {

@@ -62,6 +62,7 @@ class Transaction {
     Needs needs = Needs::kNothing;
     uint32_t first_word = 0;
     uint32_t words = 0;  // Without the command's name.
+    uint64_t newer = 0;  // As in Query, for each of its keys.
 
     bool UsesValues() const { return needs == Needs::kValue; }
   };
@@ -70,6 +71,7 @@ class Transaction {
   std::string_view Word(const Step& step, size_t index) const;
   template <class Visit>
   void ForEachKey(const Step& step, Visit visit) const;
+  std::vector<uint64_t> LeastVersionsThatMatter() const;
   void Load(std::span<const Row> rows);
   template <class Use>
   void WithCall(const Step& step, Use use);
@@ -80,7 +82,6 @@ class Transaction {
   boost::container::small_vector<char, 48> text_;
   boost::container::small_vector<uint32_t, 4> word_ends_;
   boost::container::small_vector<Cell, 1> cells_;  // Sorted by key.
-  std::optional<uint64_t> newer_;                  // Of the last step's plan.
   uint32_t guards_ = 0;
   uint32_t long_sums_ = 0;  // As in Call.
   TimeOfDay now_;

@@ -73,7 +73,7 @@ struct PendingWrite : StagedWrite {
     if (!change) return {.newer = if_newer};
     const Query& reads = change->reads;
     return {.value = reads.WantsValue(index),
-            .newer = reads.newer.size() == 1 ? std::optional(reads.newer.front()) : std::nullopt};
+            .newer = index < reads.newer.size() ? std::optional(reads.newer[index]) : std::nullopt};
   }
   Query MakeQuery() const {
     return change ? change->reads : Query{.keys = {key(0)}, .keys_only = true, .newer = {if_newer.value_or(0)}};
