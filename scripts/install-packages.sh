@@ -7,9 +7,9 @@ declare -A needs=(
            liblz4-dev libprotozero-dev libssl-dev libtomlplusplus-dev libxxhash-dev nlohmann-json3-dev libgtest-dev
            libgmock-dev libutf8proc-dev"
   [run]="etcd-server etcd-client redis-tools"
-  [test]="python3-pytest python3-pytest-xdist python3-redis nodejs npm iproute2 nftables openssl
+  [test]="python3-pytest python3-pytest-xdist python3-redis python3-yaml nodejs npm iproute2 nftables openssl
           chromium chromium-driver python3-selenium prometheus prometheus-redis-exporter systemd tcpdump strace gdb
-          gcc libhiredis-dev golang-go golang-gopkg-redis.v5-dev"
+          gcc libhiredis-dev golang-go golang-gopkg-redis.v5-dev python3-django-redis"
   [scenarios]="python3-matplotlib python3-redis"
   [fuzz]="clang-16 libclang-rt-16-dev"
   [models]="spin gcc"

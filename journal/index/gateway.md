@@ -54,6 +54,7 @@ writes.
 |---|---|
 | [A1. Repeats that the gateway did not recognise](../bugs/A1-repeats-that-the-gateway-did-not-recognise.md) | fixed in part |
 | [C1. redis-py keeps dialling a dead node](../bugs/C1-redis-py-keeps-dialling-a-dead-node.md) | fixed in part |
+| [FW1, FW2. Frameworks that hide a refusal](../bugs/FW1-FW2-frameworks-that-hide-a-refusal.md) | open |
 | [GC3. go-redis 5 gave a pipeline's late replies to other commands](../bugs/GC3-go-redis-5-gives-late-replies-to-other-commands.md) | fixed in part |
 | [GJ1. A nameless client that reads its replies and resets is fenced](../bugs/GJ1-a-nameless-client-that-resets-is-fenced.md) | fixed in part |
 | [GP1. An orderly stop of a gateway made libraries write twice](../bugs/GP1-an-orderly-stop-made-libraries-write-twice.md) | fixed in part |

@@ -20,6 +20,7 @@ These are the [journal](../README.md)'s pages on scans across shards, and walks 
 
 | Page | Kind | State |
 |---|---|---|
+| [Counts, and conditions on EXEC](../counts-and-conditions.md) | decision | current |
 | [Scans behind many deletions](../dead-ranges.md) | decision | current |
 | [Scans that fail take turns](../failing-scans.md) | decision | current |
 | [Keeping a shard's tags across epochs](../kept-tags.md) | decision | current |

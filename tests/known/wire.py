@@ -74,7 +74,7 @@ class Link:
         if kind == b"$":
             return None if rest == b"-1" else self.file.read(int(rest) + 2)[:-2]
         if kind == b"*":
-            return [self.reply() for _ in range(int(rest))]
+            return None if rest == b"-1" else [self.reply() for _ in range(int(rest))]
         return {b"-": Refusal, b":": int, b"+": str}[kind](rest.decode())
 
     def pipeline(self, commands):

@@ -77,6 +77,12 @@ def test_the_deployment_is_closed_to_strangers(machines):
         wait_until(lambda: machines[1].run(ask) == str(code), what=f"{code} from {page}")
 
 
+def test_prometheus_can_scrape_from_another_machine(machines):
+    for port in (7380, 6380):
+        ask = f"curl -s --cacert ca.pem -u operator:$(cat desk/operator.password) https://10.0.0.2:{port}/metrics"
+        assert "tercet_build_info" in machines[0].run(ask)
+
+
 def test_the_user_of_the_nodes_can_give_no_order(machines):
     for command in ("purge", "confirm-time", "confirm-nodes", "upgrade"):
         assert "needs an admin key" in machines[0].run(

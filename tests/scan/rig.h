@@ -107,6 +107,7 @@ class FakeOwner : public ScanHost {
   Duration listing_time{};  // Of each page.
   uint64_t read_bytes = 0;
   std::optional<Error> next_step_fails;
+  std::map<std::string, UnixMs> deadlines;  // That the rows of steps show.
 
  private:
   static constexpr Duration kCommitTime = 300us;
@@ -144,6 +145,9 @@ class FakeOwner : public ScanHost {
       if (auto error = std::exchange(owner_.next_step_fails, std::nullopt)) return done(Fail(*error));
       query_.step = size;
       Answer answer = rows_.Ask(query_).value();
+      for (Row& row : answer.rows) {
+        if (owner_.deadlines.contains(row.key)) row.expires_at = owner_.deadlines[row.key];
+      }
       owner_.read_bytes += ReplyBytes(answer);
       if (!answer.rows.empty() && answer.rows.back().stops) {
         query_.range = RangeFrom(*query_.range, answer.rows.back().key, query_.reverse);

@@ -101,6 +101,23 @@ TEST(ScanSteps, ACountThatLostItsSnapshotBeginsAgainFromZero) {
   EXPECT_EQ(cluster.world.counter("scan.retried"), 1U);
 }
 
+TEST(ScanSteps, ACountLeavesOutAKeyThatAStampExpiresDuringItsCut) {
+  Cluster cluster(1, 4);
+  Fill(cluster, 4, 100, 1);
+  cluster.List();
+  const std::string key = "{00002}00050";
+  FakeOwner& owner = cluster.OwnerOf(key);
+  owner.deadlines[key] = 1000;
+  owner.before_pin = [&] {
+    owner.runtime.After(1us, [&] {
+      owner.participant.OnCommitted(ShardOf(SlotOf(key), 4), EncodeStamps({.wall = 2000}));
+      cluster.DataOf(key).erase(key);
+    });
+  };
+  const Answer answer = cluster.Scan({.range = KeyRange{}, .keys_only = true, .counts = Grouping{}}).value();
+  EXPECT_EQ(answer.rows.at(0).bundled, 399U);
+}
+
 TEST(ScanSteps, AScanThatLostItsSnapshotAndRanOutOfTimeSaysSo) {
   Cluster cluster(1, 4);
   Fill(cluster, 4, 1000, 500);

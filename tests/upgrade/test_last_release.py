@@ -3,7 +3,7 @@
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from pathlib import Path
 
 import pytest
@@ -50,6 +50,41 @@ def counting_on_one_connection(cluster):
             done.set()
         assert counted.result() > 0
     client.close()
+
+
+def test_an_old_gateway_or_node_discards_a_transaction_with_a_condition(cluster):
+    def ask(*commands):
+        client = Client((cluster.host, cluster.port))
+        replies = list(map(client.ask, commands))
+        client.close()
+        return replies
+
+    for gateway in (program_of(), TERCET):
+        cluster.run("local", "start", "gateway-1", program=gateway)
+        wait_until(lambda: ask("SET {c}probe v") == ["+OK"], what="the gateway to take writes")
+        for condition in ("NX {c}k", "XX {c}k", "IFEQ {c}k v", "IFNE {c}k v", "IFNEWER {c}k 1"):
+            *_, outcome, value = ask("MULTI", "SET {c}k v", f"EXEC {condition}", "GET {c}k")
+            assert outcome.startswith("-EXECABORT") and value == "$-1"
+
+
+def test_a_new_node_counts_the_keys_of_an_old_one(cluster):
+    client = Client((cluster.host, cluster.port))
+    assert {client.ask(f"SET counted:{number} v") for number in range(200)} == {"+OK"}
+    client.close()
+    for name in ("control-1", "backup-1", "backup-2"):
+        restart(cluster, name, TERCET)
+    cluster.start("gateway-1")
+    client = Client((cluster.host, cluster.port))
+    assert [client.ask("READONLY"), client.ask("COUNTPREFIX counted:")] == ["+OK", ":200"]
+    client.close()
+    restart(cluster, "write-1", TERCET)
+
+    # The gateway may ask either write node, and the old one does not know the command.
+    def count():
+        with closing(Client((cluster.host, cluster.port))) as client:
+            return client.ask("COUNTPREFIX counted:")
+
+    assert wait_until(lambda: (reply := count()).startswith(":") and reply) == ":200"
 
 
 def test_a_client_and_the_archive_go_on_through_the_upgrade(cluster):

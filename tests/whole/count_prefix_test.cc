@@ -75,6 +75,18 @@ TEST_F(Counting, LeavesOutKeysThatNobodyHasReadSinceTheirDeadline) {
   }
 }
 
+TEST_F(Counting, OneThatRunsOutOfTimeSaysWhatToDo) {
+  Fill("{{t}}{}", 5000);
+  HandOver();
+  world.ForceChaos("top.tiny_step", true);
+  for (const auto role : {Role::kMerge, Role::kBackup}) {
+    for (const std::string& holder : cluster.Nodes(role))
+      world.SlowLink(cluster.host(cluster.OwnerOf("{t}")), cluster.host(holder), {.delay = 15ms});
+  }
+  for (const char* prefix : {"{t}", "{"})
+    EXPECT_THAT(app.Call({"COUNTPREFIX", prefix}), AllOf(StartsWith("-OVERLOADED"), HasSubstr("millions of keys")));
+}
+
 TEST_F(Counting, AMistakeIsNamed) {
   for (const Command& wrong : std::vector<Command>{{"COUNTPREFIX", "a", "GROUPBY"},
                                                    {"COUNTPREFIX", "a", "LIMIT", "1"},

@@ -59,6 +59,16 @@ class GatewayRepeats : public GatewayScript {
   std::string owner_;
 };
 
+TEST_F(GatewayRepeats, AConditionDoesNotMakeATransactionHarmlessToRepeat) {
+  const Pipeline pipeline = {{"MULTI"}, {"INCR", healthy}, {"EXEC", "IFNEWER", healthy, "1"}, {"GET", held}};
+  GiveUpOn(pipeline);
+  Send(other, pipeline);
+  world.RunFor(1s);
+  EndOutage();
+  EXPECT_THAT(Replies(other, 4), ElementsAre("OK", "QUEUED", StartsWith("-UNCERTAIN"), "(nil)"));
+  EXPECT_EQ(other.Call({"GET", healthy}), "1");
+}
+
 TEST_F(GatewayRepeats, APipelineThatIsSentAgainAfterATimeoutIsNotRunAgain) {
   const Pipeline pipeline = {{"INCR", healthy}, {"INCR", held}, {"INCR", healthy}, {"GET", healthy}};
   GiveUpOn(pipeline);
@@ -400,6 +410,15 @@ TEST_F(GatewayLosesAConnection, ALostWatchRefusesTransactionsOfItsSlotThoughThey
   PlainClient next(cluster, gateway);
   EXPECT_EQ(Transact(next, "elsewhere"), "[OK]");
   EXPECT_THAT(Transact(next, "{k}data"), StartsWith("-UNCERTAIN"));
+}
+
+TEST_F(GatewayLosesAConnection, ATransactionOfOnlyConditionsHasTheirSlot) {
+  Lose({{"WATCH", "{k}lock"}});
+  PlainClient next(cluster, gateway);
+  next.Call({"MULTI"});
+  EXPECT_EQ(next.Call({"EXEC", "NX", "elsewhere"}), "[]");
+  next.Call({"MULTI"});
+  EXPECT_THAT(next.Call({"EXEC", "NX", "{k}data"}), StartsWith("-UNCERTAIN"));
 }
 
 TEST_F(GatewayLosesAConnection, AfterACrashTheRestOfAMultiDoesNotRunHoweverLateItsLibraryConnectsAgain) {

@@ -1,0 +1,66 @@
+# Counts, and conditions on EXEC
+
+Area: scans. Kind: decision. State: current.
+
+A trial wrote a rollout tracker from the manual. Its obvious `MULTI` went on after a failed `IFNEWER`, and listed 454 of
+538 failed meters. `WATCH` was right and four times slower. Paged counts of 300,000 meters were 1,500 too high, and one
+`PREFIX` sends every key.
+
+All figures are local trials of `benchmarks/tracker.py`, through a gateway, with 3 write nodes, 256 shards and data on
+tmpfs, beside builds.
+
+## Where a count is folded
+
+| Option | Outcome |
+|---|---|
+| At the coordinator alone | Not built by itself. Every key would pass two merges and the network. It is what happens with owners of 0.5.0. |
+| At the end of each step of a shard's read, and again at the coordinator | Chosen. A folded row keeps the first key of its run, so both merges and their messages are unchanged, and see a few rows for each step. |
+| In the search, at the holder too | Rejected by reading. A top learns from the space between two rows that nothing lives there, so folded rows would teach it to hide live keys from later scans. It would also help only while the top has no key in the range, which a rollout never allows. |
+
+A folded row has the earliest deadline of its keys, as a bundle has. So the rules for stamps during a cut and for overdue
+keys needed no change. Too many groups fail as a reply that is too large does, so expired keys are aged out before the
+error stands. A count that fails is not charged to `scan-rate`, like any failed scan.
+
+| Keys | On owners, median and worst | On backups | A lone writer's p99 beside it (0.5 ms alone) |
+|---|---|---|---|
+| 100 in one tag | 0.2 and 0.6 ms | 0.2 and 1.0 ms | 0.6 ms |
+| 100 across shards | 1.9 and 3.4 ms | 2.6 and 5.5 ms | 1.0 ms |
+| A million across shards | 438 and 487 ms | 472 and 537 ms | 3.4 ms on owners, 0.6 ms on backups |
+| A million in one tag | 717 and 1,023 ms | 434 and 486 ms | 1.0 ms |
+
+Those keys had been handed off. Just after they were written, the medians for a million were 447 to 677 ms and the worst
+was 1,256 ms. One count of 100 keys straight after the load took 380 ms, which was not explained. Each key still becomes
+a row at its holder and its owner, at about 0.45 us, where decoding it should take a tenth of that.
+
+## Conditions
+
+Each condition is a hidden step, like a watch's. A gateway sends the steps and a plain `EXEC`, so receipts and
+quarantines see an ordinary transaction. A node of 0.5.0 refuses the unknown step, and a gateway of 0.5.0 the arguments,
+so no feature gate is needed. Unlike a watch, a condition needs no place in the log, so a transaction that only reads stays a read.
+
+A node skips the check of rights for a gateway's `EXEC`. With arguments that would have let a user compare values that it
+may not read, so only a bare `EXEC` is skipped now.
+
+The first version looked up every key of a transaction that read any. Only a lone `SET ... IFNEWER` used the ceilings of
+versions. Now each key has the least version that can matter to its steps, and one that is only overwritten has none.
+
+| Transaction | CPU of all processes for each, in three runs | With the least versions |
+|---|---|---|
+| Two plain `SET`s | 20, 18 and 22 us | 17, 19 and 28 us |
+| The same with `IFNEWER` and a condition | 50, 39 and 48 us | 28, 32 and 30 us |
+| The tracker's, with a `DEL`, and no condition | 55, 50 and 51 us | 44, 59 and 49 us |
+| The tracker's with its condition | 53, 49 and 56 us | 58, 46 and 63 us |
+
+So the condition costs a tracker nothing that these runs can show. Its `DEL` must look its keys up for its reply.
+
+## Why the sweep does not send them
+
+The checker judges each key's values, and a count shows none. Its rule for quarantines takes only plain writes for
+transactions, and the same requests go to older releases. So `RolloutTracker` runs both commands under seeded faults
+instead: every `EXEC` must give its true reply, and every count must add up to the meters.
+
+## The advice to add nodes
+
+Slow commits are remembered for a minute, so that status reads the same under a steady load. A program that scales by
+`tercet_cluster_add_role` would then add nodes after a surge. Clearing it at no load alone would miss a load that only
+falls. So it ends once commits have been fast for 5 s, at under half the rate at which they were slow.
