@@ -405,14 +405,18 @@ TEST_F(Keyrings, AnotherLoginWithTheSameSenderNeitherReadsNorSettlesNorFencesAWr
 TEST_F(Keyrings, ANodeDoesNotTakeAGatewaysWord) {
   ASSERT_EQ(app.Call({"SET", "private", "hidden value"}), "OK");
   Spread(users, "user app on >old ~public +@all");
-  for (const std::vector<std::string_view>& command :
-       {std::vector<std::string_view>{"GET", "private"}, {"tercet.watch", "private", "1"}, {"EXPORTFROM", "0", ""}}) {
+  for (const std::vector<std::string_view>& command : {std::vector<std::string_view>{"GET", "private"},
+                                                       {"tercet.watch", "private", "1"},
+                                                       {"EXPORTFROM", "0", ""},
+                                                       {"COUNTPREFIX", "p"},
+                                                       {"tercet.ifeq", "private", "v"},
+                                                       {"EXEC", "IFEQ", "private", "v"}}) {
     const std::string body = resp::link::CommandText(command);
     const resp::link::Header header{
         .kind = resp::link::Kind::kRequest, .room = resp::link::kAmpleRoom, .size = static_cast<uint32_t>(body.size())};
     EXPECT_THAT(Exchange(cluster.OwnerOf("private"),
                          resp::link::GreetingText({.login = {"app", "old"}}) + std::string(RawBytes(header)) + body),
-                HasSubstr("-NOPERM"));
+                HasSubstr(command[0] == "EXEC" ? "because of: NOPERM" : "-NOPERM"));
   }
 }
 
