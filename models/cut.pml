@@ -187,12 +187,21 @@ inline pinAtBackup(s) {
 }
 
 #define MAY_LIFT(s) (MAY_CHECK(s) && (CUT(me, s) == firm || CUT(me, s) == soft))
-inline lift(s) { MAY_LIFT(s) -> CUT(me, s) = lifted }
+#ifdef NO_WAIT_FOR_WITNESS
+#define MAY_WITNESS(s) true
+#else
+#define MAY_WITNESS(s) MAY_CHECK(s)
+#endif
+/* The coordinator may ask a member itself, whose answer can come before the owner's check. */
+inline witness(s) {
+  MAY_WITNESS(s) && (CUT(me, s) == firm || CUT(me, s) == soft) && STANDS(s) && !witnessed[s] -> witnessed[s] = true
+}
+inline lift(s) { MAY_LIFT(s) -> CUT(me, s) = (witnessed[s] -> confirmed : lifted); witnessed[s] = false }
 inline confirm(s) { CUT(me, s) == lifted && STANDS(s) -> CUT(me, s) = confirmed }
 
 proctype Scan(byte me; bool onBackups) {
   byte value[SHARDS];
-  bool pinned[SHARDS], located[SHARDS];
+  bool pinned[SHARDS], located[SHARDS], witnessed[SHARDS];
   d_step {
     running[me] = true;
     moments[me] = STATE(shard[0].committed, shard[1].committed);
@@ -205,6 +214,7 @@ end:
   :: d_step { cutShard(1) }
   :: d_step { pinAtBackup(0) }
   :: d_step { pinAtBackup(1) }
+  :: d_step { witness(0) }
   :: d_step { lift(0) }
   :: d_step { lift(1) }
   :: d_step { confirm(0) }

@@ -71,6 +71,9 @@ class Logs {
   const WatermarkStore& marks() const { return marks_; }
   // As RollCall::Confirm.
   void Confirm(const std::vector<ShardEpoch>& epochs, Duration timeout, Callback<Result<>> done);
+  std::vector<EpochWitness> WitnessesOf(const std::vector<ShardEpoch>& epochs) {
+    return roll_call_.WitnessesOf(epochs);
+  }
 
  private:
   void Prefetch(ShardId shard, int step) const;

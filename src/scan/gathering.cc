@@ -34,6 +34,7 @@ constexpr uint64_t kMostPageBytes = 256 * kMiB;
 constexpr uint32_t kMostTriesOnBackups = 2;
 constexpr Duration kAskHeirsEvery = 3ms;
 constexpr Duration kWatchEvery = 20ms;
+constexpr Duration kCalmAfter = 1s;
 
 Duration Doubled(Duration duration, uint32_t times) { return duration * (1 << std::min(times, kMostDoublings)); }
 
@@ -75,7 +76,8 @@ Gathering::Gathering(Coordination& shared, Query query, Task on_moment, AnswerCa
       on_moment_(std::move(on_moment)),
       done_(std::move(done)),
       arrived_at_(shared.runtime.Now()),
-      on_backups_(shared.reads_on_backups) {
+      on_backups_(shared.reads_on_backups),
+      round_(shared.round) {
   const Duration deadline = kTimeoutsPerScan * shared_.settings.request_timeout;
   shared_.runtime.After(deadline, life_.Bind([this, deadline] {
     shared_.runtime.Count("scan.gave_up");
@@ -108,11 +110,14 @@ Result<> Gathering::FindOwners() {
   if (shared_.owners_version != map.version) {
     shared_.owners.clear();
     shared_.owners_version.reset();
+    uint64_t sum = 0;
     for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
       const Result<NodeId> owner = OwnerOf(map, shard);
       if (!owner) return Fail(owner.error());
       PartyOf(shared_.owners, *owner).shards.push_back(shard);
+      sum += map.shards[shard].active->epoch.number + (map.shards[shard].proposal ? uint64_t{1} << 32 : 0);
     }
+    if (std::exchange(shared_.sum_of_epochs, sum) != sum) shared_.calm_from = shared_.runtime.Now() + kCalmAfter;
     shared_.owners_version = map.version;
   }
   // An attempt that can't succeed would cost every other owner a survey or a cut.
@@ -221,10 +226,13 @@ void Gathering::Begin() {
   // Twice an owner's share, and a few more.
   const size_t tags = TagsInPage();
   const auto tags_wanted = static_cast<uint32_t>(std::min(tags, 2 * tags / owners_.size() + 4));
+  std::optional<Cut> cut;
+  if (calm() && shared_.few_tags && sizing_ == Sizing::kNone && !must_survey_ && owners_.size() <= kMostAsked)
+    cut = BeginCut();
   AskAll(
       owners_, Lane::kLive,
-      [this, tags_wanted](const Party& owner) {
-        return Locate{*NarrowedQuery().range, owner.shards, query_.reverse, tags_wanted, true, spares_replays()};
+      [this, tags_wanted, cut](const Party& owner) {
+        return Locate{*NarrowedQuery().range, owner.shards, query_.reverse, tags_wanted, true, spares_replays(), cut};
       },
       [this](Party& owner, Locate::Reply reply) -> Result<> {
         if (std::ranges::any_of(reply.shards, [this](ShardId shard) { return shard >= shared_.map.shards.size(); }))
@@ -235,6 +243,7 @@ void Gathering::Begin() {
         if (!reply.first_tags) first_tags_.reset();
         if (first_tags_) first_tags_->insert(first_tags_->end(), reply.first_tags->begin(), reply.first_tags->end());
         cut_after_ = std::max(cut_after_, shared_.runtime.Now() + reply.rest);
+        if (reply.cut && attempt_) TakeCut(owner, std::move(*reply.cut));
         return {};
       },
       &Gathering::OnLocated);
@@ -247,7 +256,14 @@ size_t Gathering::TagsInPage() const {
 }
 
 void Gathering::OnLocated() {
-  round_ = std::max(shared_.runtime.Now() - began_at_, RoundOf(owners_.size()));
+  shared_.round = round_ = std::max(shared_.runtime.Now() - began_at_, RoundOf(owners_.size()));
+  shared_.few_tags = few_tags_;
+  if (owners_cut_ == owners_.size()) {
+    shared_.runtime.Count("scan.cut_when_located");
+    return OnAllCut();
+  }
+  if (owners_cut_ == 0) attempt_.reset();
+  ReleaseCuts();
   if (const Result<> chosen = ChooseOwners(owners_, shared_.map); !chosen) return Retry(chosen.error());
   if (sizing_ != Sizing::kNone) return CutInTurn();
   if (const size_t tags = TagsInPage(); tags > 0 && first_tags_ && first_tags_->size() >= tags) {
@@ -326,35 +342,44 @@ void Gathering::SurveyNextTime() {
   narrowed_.reset();
 }
 
-void Gathering::AskCut() {
+Cut Gathering::BeginCut() {
   attempt_ = shared_.runtime.Random();
   cut_at_ = shared_.runtime.Now();
   slowest_reply_ = {};
   sources_.clear();
-  const Cut cut{.attempt = *attempt_,
-                .query = NarrowedQuery(),
-                .for_backups = on_backups_,
-                .keep_for = kTimeoutsPerScan * shared_.settings.request_timeout,
-                .hold_for = shared_.slowest_cut > kLongestHold
-                                ? Duration()
-                                : Doubled(kFirstHold + kRoundsPerHold * round_, conflicts_),
-                .surveyed = sizing_ == Sizing::kSurveyed,
-                .reports_stamps = !holds_stamps_,
-                .outlasts_epochs = true,
-                .spares_replays = spares_replays()};
+  return {.attempt = *attempt_,
+          .query = NarrowedQuery(),
+          .for_backups = on_backups_,
+          .keep_for = kTimeoutsPerScan * shared_.settings.request_timeout,
+          .hold_for = shared_.slowest_cut > kLongestHold ? Duration()
+                                                         : Doubled(kFirstHold + kRoundsPerHold * round_, conflicts_),
+          .surveyed = sizing_ == Sizing::kSurveyed,
+          .reports_stamps = !holds_stamps_,
+          .outlasts_epochs = true,
+          .spares_replays = spares_replays(),
+          .takes_witnesses = calm()};
+}
+
+void Gathering::TakeCut(Party& owner, Cut::Reply reply) {
+  ++owners_cut_;
+  owner.ticket = reply.ticket;
+  owner.pinned = reply.pinned;
+  owner.pieces = std::move(reply.pieces);
+  owner.holdings = std::move(reply.holdings);
+  if (reply.epochs_begun) vouches_since_[owner.node] = *reply.epochs_begun;
+  witnesses_.insert(reply.witnesses.begin(), reply.witnesses.end());
+}
+
+void Gathering::AskCut() {
   AskAll(
       owners_, Lane::kLive,
-      [cut](const Party& owner) {
+      [cut = BeginCut()](const Party& owner) {
         Cut own = cut;
         own.shards = owner.shards;
         return own;
       },
       [this](Party& owner, Cut::Reply reply) {
-        owner.ticket = reply.ticket;
-        owner.pinned = reply.pinned;
-        owner.pieces = std::move(reply.pieces);
-        owner.holdings = std::move(reply.holdings);
-        if (reply.epochs_begun) vouches_since_[owner.node] = *reply.epochs_begun;
+        TakeCut(owner, std::move(reply));
         return Result<>();
       },
       &Gathering::OnAllCut);
@@ -416,6 +441,7 @@ void Gathering::AskCheckAndFetch() {
         return written_ ? Fail(Code::kOverloaded, "writes kept landing in the range") : Result<>();
       },
       &Gathering::AskVouch);
+  AskWitnesses();
   std::vector<Merge::Source> sources;
   for (Party& source : sources_) {
     auto step = [this, &source](StepSize size, AnswerCallback done) {
@@ -430,6 +456,32 @@ void Gathering::AskCheckAndFetch() {
   merge_.emplace(shared_.runtime, query_, std::move(sources), kMostAsked, shared_.merge_bytes);
   page_.emplace(query_);
   FetchStep();
+}
+
+void Gathering::AskWitnesses() {
+  if (witnesses_.empty()) return;
+  ++steps_left_;
+  for (const EpochWitness& witness : witnesses_) {
+    shared_.peers.Call(witness.node, CallRoll{witness.stamp}, shared_.settings.request_timeout,
+                       attempt_life_.Bind([this, witness](const Result<CallRoll::Reply>& roll) {
+                         if (!roll || roll->stamp != witness.stamp) return OnWitnessFailed();
+                         witnesses_.erase(witness);
+                         if (!witnesses_.empty()) return;
+                         shared_.runtime.Count("scan.witnessed");
+                         OnCheckedOrFetched();
+                       }));
+  }
+  shared_.runtime.After(kRepeatLiveAfter + round_, attempt_life_.Bind([this] {
+    if (!witnesses_.empty()) OnWitnessFailed();
+  }));
+}
+
+// The owners know other members to ask, and learn the new stamps by asking.
+void Gathering::OnWitnessFailed() {
+  shared_.runtime.Count("scan.witness_failed");
+  shared_.calm_from = shared_.runtime.Now() + kCalmAfter;
+  EndAttempt();
+  Begin();
 }
 
 void Gathering::AskVouch() {
@@ -522,15 +574,21 @@ void Gathering::EndAttempt() {
   merge_.reset();
   if (page_) shared_.page_bytes -= page_->bytes();
   page_.reset();
+  ReleaseCuts();
+  ended_.clear();
+  awaited_.clear();
+}
+
+void Gathering::ReleaseCuts() {
   if (attempt_) {
     for (const Party& owner : owners_) shared_.peers.Send(owner.node, Release{*attempt_});
     for (const Party& backup : backups_) shared_.peers.Send(backup.node, Release{*attempt_});
   }
   attempt_.reset();
   backups_.clear();
-  ended_.clear();
   vouches_since_.clear();
-  awaited_.clear();
+  witnesses_.clear();
+  owners_cut_ = 0;
 }
 
 void Gathering::Retry(Error why) {
@@ -552,6 +610,7 @@ void Gathering::Retry(Error why) {
   last_error_ = std::move(why);
   const bool conflict = std::exchange(written_, false);
   shared_.runtime.Count(conflict ? "scan.conflict" : "scan.retried");
+  shared_.calm_from = shared_.runtime.Now() + kCalmAfter;
   ++(conflict ? conflicts_ : failures_);
   on_backups_ &= conflicts_ + failures_ < kMostTriesOnBackups;
   shared_.turns.OnFailure(began_at_, round_, cut_for);

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -32,6 +33,12 @@ struct Coordination {
   // The owners of all shards, as of one version of the map.
   std::vector<Party> owners{};
   std::optional<uint64_t> owners_version{};
+  // While no epoch changes and no attempt fails, scans take two short cuts: owners cut as they locate, and name
+  // witnesses in place of confirming. In trouble either would mostly be wasted.
+  uint64_t sum_of_epochs = 0;
+  Instant calm_from{};
+  Duration round{};       // How long it last took to hear from all owners.
+  bool few_tags = false;  // The last scan's range had so few that it needed no narrowing.
   // As in the last full page, or its first step. Zero if its keys had no tags.
   std::optional<double> rows_per_tag{};
   uint64_t merge_bytes = 0;
@@ -48,6 +55,9 @@ struct Coordination {
 // Every cut and pin comes before the moment at which the checks are sent, and every check after it. So if no shard
 // committed a write to the range in between, the snapshots are all the state at that moment. An owner whose epoch is
 // confirmed knows that by itself. For an epoch that has ended, the owner of the next one must vouch too.
+//
+// An epoch is confirmed by its owner and one other member, each found unsealed after that moment. Who asks the member
+// does not matter, so the coordinator may do it beside the checks, and not the owner after them.
 class Gathering {
  public:
   // The deadline runs from now. `done` may destroy this.
@@ -87,10 +97,16 @@ class Gathering {
   void AskSurvey();
   void OnSurveyed();
   void CutInTurn();
+  bool calm() const { return shared_.runtime.Now() >= shared_.calm_from; }
+  Cut BeginCut();
+  void TakeCut(Party& owner, Cut::Reply reply);
   void AskCut();
+  void ReleaseCuts();
   void OnAllCut();
   void AskPin();
   void AskCheckAndFetch();
+  void AskWitnesses();
+  void OnWitnessFailed();
   void AskVouch();
   void OnVouched();
   void FetchStep();
@@ -132,6 +148,8 @@ class Gathering {
   std::vector<Party> heirs_;
   std::vector<ShardEpoch> ended_;  // Those that nobody has vouched for yet.
   std::map<NodeId, uint64_t> vouches_since_;
+  std::set<EpochWitness> witnesses_;  // Those that have yet to answer.
+  size_t owners_cut_ = 0;
   std::map<NodeId, size_t> awaited_;  // How many requests each node has yet to answer.
   std::optional<uint64_t> attempt_;   // While nodes may have cuts or pins.
   Instant began_at_;

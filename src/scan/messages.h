@@ -1,9 +1,9 @@
 #pragma once
 
-// What a scan's coordinator asks of owners and backups, in this order. Each gets one message for all its shards.
+// What a scan's coordinator asks of owners and backups. Each gets one message for all its shards.
 
 #include "base/units.h"
-#include "cluster/shard_epoch.h"
+#include "cluster/call_roll.h"
 #include "peer/process.h"
 #include "store/query.h"
 
@@ -31,27 +31,6 @@ struct RelayRead {
 struct Holdings {
   std::vector<ShardEpoch> gained;
   std::vector<ShardId> lacking;
-};
-
-// Which of an owner's shards may have keys in a range. It fails if the owner could not be cut now. No safety rests on
-// it.
-struct Locate {
-  static constexpr std::string_view kName = "scan.Locate";
-  struct Reply {
-    std::vector<ShardId> shards;
-    bool few_tags = false;  // So few that the range needs no survey.
-    Duration rest{};        // For how long its writes should be left alone, after earlier cuts.
-    // The first tag prefixes in the range, if it has no other keys among them.
-    std::optional<std::vector<std::string>> first_tags;
-    Holdings holdings;
-  };
-
-  KeyRange range;
-  std::vector<ShardId> shards;
-  bool reverse = false;
-  uint32_t tags_wanted = 0;
-  bool outlasts_epochs = false;  // These two are as in Cut.
-  bool spares_replays = false;
 };
 
 // Which keys lie at the start of a range. The answer only sizes the range that is cut: no safety rests on it.
@@ -95,6 +74,8 @@ struct Cut {
     std::vector<Piece> pieces;  // For backups to pin.
     Holdings holdings;
     std::optional<uint64_t> epochs_begun;  // For Vouch::since.
+    // The coordinator must call their rolls when it sends the checks, since the owner may then confirm nothing.
+    std::vector<EpochWitness> witnesses;
   };
 
   uint64_t attempt = 0;  // Random.
@@ -110,6 +91,32 @@ struct Cut {
   // Release 0.5.0 ignores this and the next, and fails the scan at any change of epoch.
   bool outlasts_epochs = false;
   bool spares_replays = false;  // Backups are to pin the pieces of a shard whose log the owner is replaying.
+  bool takes_witnesses = false;
+};
+
+// Which of an owner's shards may have keys in a range. It is the first request, and fails if the owner could not be
+// cut now. No safety rests on it, but for its `cut`.
+struct Locate {
+  static constexpr std::string_view kName = "scan.Locate";
+  struct Reply {
+    std::vector<ShardId> shards;
+    bool few_tags = false;  // So few that the range needs no survey.
+    Duration rest{};        // For how long its writes should be left alone, after earlier cuts.
+    // The first tag prefixes in the range, if it has no other keys among them.
+    std::optional<std::vector<std::string>> first_tags;
+    Holdings holdings;
+    std::optional<Cut::Reply> cut;
+  };
+
+  KeyRange range;
+  std::vector<ShardId> shards;
+  bool reverse = false;
+  uint32_t tags_wanted = 0;
+  bool outlasts_epochs = false;  // These two are as in Cut.
+  bool spares_replays = false;
+  // To be made at once, of the same shards, if the owner has little in the range and no reason to wait. That saves a
+  // round trip. The owner then begins to read too, so that its rows are ready for the first Fetch.
+  std::optional<Cut> cut;
 };
 
 // Take snapshots. Sent to backups, while the cuts stand.
@@ -126,7 +133,8 @@ struct Pin {
   bool surveyed = false;  // The pieces together hold about one page.
 };
 
-// Sent once every owner has cut and every piece is pinned. Ends the cut, and confirms each epoch that has not ended.
+// Sent once every owner has cut and every piece is pinned. Ends the cut, and confirms each epoch that has not ended,
+// unless the cut's witnesses cover them.
 struct Check {
   static constexpr std::string_view kName = "scan.Check";
   struct Reply {

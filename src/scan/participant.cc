@@ -39,6 +39,7 @@ struct OpenCut {
   scan::Concern concern;
   bool outlasts_epochs = false;
   std::vector<ShardEpoch> epochs;  // Sorted by shard.
+  std::vector<EpochWitness> witnesses;
   std::optional<scan::Cut::Reply> reply;
   // Of all that the node committed until the check, in any shard. So it covers the shards that it gains meanwhile.
   Effect effect;
@@ -132,6 +133,7 @@ class ScanParticipant::Impl {
   void Locate(scan::Locate& locate, Responder<scan::Locate> respond) {
     Result<scan::Tenures::Held> held = tenures_.HeldFor(locate.shards, locate.outlasts_epochs, runtime_.Now());
     if (!held) return respond(Fail(held.error()));
+    if (held->shards != locate.shards) locate.cut.reset();
     locate.shards = std::move(held->shards);
     if (IsEmpty(locate.range)) return respond(Fail(Code::kInvalid, "a scan needs a range"));
     if (host_.InDoubt()) return respond(Fail(Code::kUnavailable, "a write's outcome is not yet known"));
@@ -146,6 +148,11 @@ class ScanParticipant::Impl {
     }
     std::ranges::sort(reply.shards);
     reply.shards.erase(std::unique(reply.shards.begin(), reply.shards.end()), reply.shards.end());
+    const bool fits_page = locate.tags_wanted == 0 || found.pieces.size() < locate.tags_wanted;
+    if (locate.cut && reply.few_tags && fits_page && reply.rest == Duration()) {
+      locate.cut->shards = std::move(locate.shards);
+      respond = CuttingFirst(std::move(*locate.cut), std::move(respond));
+    }
     // A shard that is replaying its log is waited for here, where that holds up no write.
     scan::FanOut(reply.first_tags && !found.by_tag ? 0 : reply.shards.size(),
                  life_.Bind([this, shards = reply.shards, spares = locate.spares_replays](size_t i, scan::Done done) {
@@ -158,6 +165,21 @@ class ScanParticipant::Impl {
                  [reply, respond = std::move(respond)](const Result<>& ready) mutable {
                    respond(ready.map([&reply] { return std::move(reply); }));
                  });
+  }
+
+  // Adds the cut to a reply, unless that fails.
+  Responder<scan::Locate> CuttingFirst(scan::Cut request, Responder<scan::Locate> respond) {
+    return life_.Bind(
+        [this, request = std::move(request), respond = std::move(respond)](Result<scan::Locate::Reply> reply) mutable {
+          if (!reply) return respond(std::move(reply));
+          auto on_cut = [this, attempt = request.attempt, reply = std::move(*reply),
+                         respond = std::move(respond)](Result<scan::Cut::Reply> cut) mutable {
+            if (cut) reply.cut = std::move(*cut);
+            respond(std::move(reply));
+            if (cut) reader_.ReadAhead(attempt);
+          };
+          On(std::move(request), std::move(on_cut));
+        });
   }
 
   void On(scan::Cut request, Responder<scan::Cut> respond) {
@@ -174,8 +196,11 @@ class ScanParticipant::Impl {
     request.shards = std::move(held->shards);
 
     OpenCut& cut = Open(request);
-    scan::Cut::Reply reply{
-        .ticket = cut.ticket, .holdings = std::move(held->holdings), .epochs_begun = tenures_.begun()};
+    if (request.takes_witnesses) cut.witnesses = host_.WitnessesOf(cut.epochs);
+    scan::Cut::Reply reply{.ticket = cut.ticket,
+                           .holdings = std::move(held->holdings),
+                           .epochs_begun = tenures_.begun(),
+                           .witnesses = cut.witnesses};
     std::vector<scan::Piece> own;
     for (scan::Piece& piece : PiecesOf(request)) {
       const bool for_backup = request.for_backups || (request.spares_replays && host_.ReadsOnBackup(piece.shard));
@@ -252,6 +277,8 @@ class ScanParticipant::Impl {
     if (reply.written) return EndCheck(attempt, std::move(reply));
     if (!reply.ended.empty() && !cut.outlasts_epochs)
       return EndCheck(attempt, scan::ChangingHands(reply.ended[0].shard));
+    if (!cut.witnesses.empty() && host_.WitnessesOf(standing) == cut.witnesses)
+      return EndCheck(attempt, std::move(reply));
     auto on_confirmed = [this, attempt, &cut, number = ++cut.confirmations,
                          reply = std::move(reply)](const Result<>& confirmed) mutable {
       if (confirmed) return EndCheck(attempt, std::move(reply));

@@ -9,6 +9,7 @@ namespace {
 // The parts of a survey share this, so that its work is bounded however many shards it asks.
 constexpr size_t kSurveyBytes = 2 * kMiB;
 constexpr size_t kLeastPartBytes = 4 * kKiB;
+constexpr uint32_t kBytesReadAhead = 128 * kKiB;  // About ten meters.
 constexpr uint64_t kMostLastWordBytes = 16 * kKiB;
 
 }  // namespace
@@ -115,22 +116,12 @@ void ScanReader::Fetch(NodeId asker, scan::Fetch fetch, Responder<scan::Fetch> r
       respond(pins.last);
     return;
   }
+  if (pins.reads_ahead && (!fetch.without.empty() || !fetch.size)) return respond(scan::Forgotten());
   pins.fetching = true;
   pins.last = {};
-  if (!pins.merge) {
-    std::vector<scan::Merge::Source> sources;
-    sources.reserve(pins.snapshots.size());
-    for (size_t i = 0; i < pins.snapshots.size(); ++i) {
-      if (Contains(fetch.without, pins.request.pieces[i].shard)) continue;
-      sources.push_back({pins.request.pieces[i].range,
-                         [read_view = std::move(pins.snapshots[i])](StepSize size, AnswerCallback done) {
-                           read_view->Step(size, std::move(done));
-                         }});
-    }
-    pins.merge.emplace(runtime_, pins.request.query, std::move(sources), scan::kWidestFanOut, merge_bytes_);
-  }
+  if (!pins.merge) StartMerge(pins, fetch.without);
   if (!fetch.size) return FetchAll(pins, Collector({}), std::move(respond));
-  pins.merge->Step(*fetch.size, [this, fetch, respond = std::move(respond)](Result<Answer> answer) mutable {
+  AnswerCallback done = [this, fetch, respond = std::move(respond)](Result<Answer> answer) mutable {
     if (!answer) {
       pins_.erase(fetch.attempt);
       return respond(Fail(std::move(answer.error())));
@@ -138,7 +129,39 @@ void ScanReader::Fetch(NodeId asker, scan::Fetch fetch, Responder<scan::Fetch> r
     scan::Fetch::Reply reply{std::move(answer->rows)};
     respond(reply);
     OnStep(fetch, std::move(reply));
-  });
+  };
+  if (!std::exchange(pins.reads_ahead, false)) return pins.merge->Step(*fetch.size, std::move(done));
+  if (pins.first_step) return done(*std::exchange(pins.first_step, std::nullopt));
+  pins.first_fetch = std::move(done);
+}
+
+void ScanReader::StartMerge(Pins& pins, const std::vector<ShardId>& without) {
+  std::vector<scan::Merge::Source> sources;
+  sources.reserve(pins.snapshots.size());
+  for (size_t i = 0; i < pins.snapshots.size(); ++i) {
+    if (Contains(without, pins.request.pieces[i].shard)) continue;
+    sources.push_back(
+        {pins.request.pieces[i].range, [read_view = std::move(pins.snapshots[i])](StepSize size, AnswerCallback done) {
+           read_view->Step(size, std::move(done));
+         }});
+  }
+  pins.merge.emplace(runtime_, pins.request.query, std::move(sources), scan::kWidestFanOut, merge_bytes_);
+}
+
+void ScanReader::ReadAhead(uint64_t attempt) {
+  const auto found = pins_.find(attempt);
+  if (found == pins_.end()) return;
+  Pins& pins = found->second;
+  // In the next turn, since writes wait until the cut's reply has left.
+  runtime_.After({}, pins.life.Bind([this, &pins] {
+    if (pins.merge || !pins.complete) return;
+    pins.reads_ahead = true;
+    StartMerge(pins, {});
+    pins.merge->Step({kBytesReadAhead}, [&pins](Result<Answer> step) {
+      if (pins.first_fetch) return std::exchange(pins.first_fetch, nullptr)(std::move(step));
+      pins.first_step = std::move(step);
+    });
+  }));
 }
 
 void ScanReader::OnStep(const scan::Fetch& fetch, scan::Fetch::Reply reply) {

@@ -31,6 +31,8 @@ class ScanReader {
   ScanReader(Runtime& runtime, Peers& peers, ScanSource& source, Callback<uint64_t> on_release = nullptr);
 
   void Pin(scan::Pin request, uint64_t ticket, Responder<scan::Pin> respond);
+  // Begins the first step of an attempt's snapshots, if it has any, before a Fetch asks for it.
+  void ReadAhead(uint64_t attempt);
 
  private:
   // One attempt's snapshots on this node.
@@ -43,11 +45,16 @@ class ScanReader {
     uint64_t steps = 0;       // That have been answered.
     scan::Fetch::Reply last;  // Kept in case it is lost on its way.
     bool fetching = false;
+    // Of a first step that began before its Fetch, whichever is there before the other.
+    bool reads_ahead = false;
+    std::optional<Result<Answer>> first_step;
+    AnswerCallback first_fetch;
     Lifetime life;
   };
 
   void Survey(scan::Survey survey, Responder<scan::Survey> respond);
   void Fetch(NodeId asker, scan::Fetch fetch, Responder<scan::Fetch> respond);
+  void StartMerge(Pins& pins, const std::vector<ShardId>& without);
   void OnStep(const scan::Fetch& fetch, scan::Fetch::Reply reply);
   void FetchAll(Pins& pins, Collector rows, Responder<scan::Fetch> respond);
 

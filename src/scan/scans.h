@@ -4,8 +4,8 @@
 #include <string_view>
 
 #include "base/settings.h"
+#include "cluster/call_roll.h"
 #include "cluster/cluster_map.h"
-#include "cluster/shard_epoch.h"
 #include "peer/peers.h"
 #include "scan/reader.h"
 
@@ -23,6 +23,8 @@ class ScanHost : public ScanSource {
   virtual bool InDoubt() = 0;
   // Succeeds if, for each epoch, another member says after this call that it stands.
   virtual void Confirm(std::vector<ShardEpoch> epochs, Callback<Result<>> done) = 0;
+  // Members that could confirm all the epochs between them, as far as this node has heard. None if it knows of none.
+  virtual std::vector<EpochWitness> WitnessesOf(const std::vector<ShardEpoch>& epochs) = 0;
   // Tries again to commit what MayCommit put off.
   virtual void ResumeCommits(ShardId shard) = 0;
 };

@@ -8,6 +8,25 @@ namespace {
 constexpr size_t kMaxKeptRootBytes = 4 * kKiB;  // Enough for about 500,000 short keys.
 constexpr size_t kCursorReadAhead = 8 * kKiB;   // So that the blocks of a few dozen keys take one read.
 
+// The key of a guide's last restart point whose child lies before `offset`. Empty if there is none.
+std::string_view LastRestartBefore(std::string_view guide, uint64_t offset) {
+  BlockView block;
+  std::string_view key;
+  for (size_t low = 0, high = block.Open(guide) ? block.restart_count() : 0; low < high;) {
+    const size_t middle = (low + high) / 2;
+    std::string_view rest = block.entries().substr(std::min(block.RestartOffset(middle), block.entries().size()));
+    BlockView::Stored entry;
+    FramePlace child;
+    if (BlockView::Take(rest, entry) && TakeExtent(entry.value, child) && child.offset < offset) {
+      key = entry.suffix;
+      low = middle + 1;
+    } else {
+      high = middle;
+    }
+  }
+  return key;
+}
+
 }  // namespace
 
 Result<FramePlace> Table::RootExtent(Allowance& allowance) const {
@@ -68,11 +87,13 @@ Result<std::string> Table::KeyNear(uint64_t offset, Allowance& allowance) const 
   const auto child_of = [&](const Bytes& guide) -> Result<FramePlace> {
     BlockCursor cursor;
     FramePlace child;
-    bool sound = cursor.Open(guide.view());
-    while (sound && child.offset + child.bytes <= offset && (sound = cursor.Next()) && cursor.valid()) {
+    bool sound = cursor.Open(guide.view()) && cursor.Seek(LastRestartBefore(guide.view(), offset));
+    while (sound && cursor.valid()) {
       std::string_view value = cursor.value();
-      sound = TakeExtent(value, child);
       key = cursor.key();
+      sound = TakeExtent(value, child);
+      if (child.offset + child.bytes > offset) break;
+      sound = sound && cursor.Next();
     }
     if (!sound) return Malformed();
     return child;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <boost/container/static_vector.hpp>
 #include <ranges>
 #include <utility>
 
@@ -24,6 +25,11 @@ constexpr auto kAnyValue = [](uint32_t /*value*/) { return true; };
 
 // Groups with one hash share a list, so that linking them touches no key.
 uint32_t HashOfGroup(std::string_view group) { return Checksum(group) >> 1; }
+
+// Each step along a list is a cache miss that can't begin before the last has ended. So a group has several lists,
+// which are walked side by side. All entries of one key are in the same.
+constexpr uint32_t kListsOfGroup = 8;
+uint32_t HashOfList(uint32_t group, uint32_t key) { return group ^ key % kListsOfGroup; }
 
 }  // namespace
 
@@ -154,52 +160,66 @@ void EntryIndex::LinkGroups() {
   while (linked_ < items_) {
     const uint32_t end = std::min<uint32_t>(items_, linked_ + kPrefetchKeys);
     groups_.Reserve(end - linked_, 0);
-    for (uint32_t number = linked_; number < end; ++number) groups_.Prefetch(ItemAt(number).link);
+    for (uint32_t number = linked_; number < end; ++number)
+      groups_.Prefetch(HashOfList(ItemAt(number).link, ItemAt(number).hash));
     for (; linked_ < end; ++linked_) {
-      uint32_t& link = ItemAt(linked_).link;
-      if (link != kNone) link = std::exchange(groups_.Put(link, kAnyValue).value, linked_);
+      Item& item = ItemAt(linked_);
+      if (item.link == kNone) continue;
+      item.link = std::exchange(groups_.Put(HashOfList(item.link, item.hash), kAnyValue).value, linked_);
     }
   }
 }
 
-// It takes the overwritten entries out of the list, so only one scan pays for each.
+// It takes the overwritten entries out of the lists, so only one scan pays for each.
 std::optional<std::vector<Entry>> EntryIndex::FindGroup(std::string_view group, uint32_t end, uint32_t least_end) {
+  struct List {
+    uint32_t* kept = nullptr;  // The link of the last item that stays.
+    uint32_t next = kNone;
+  };
   LinkGroups();
+  std::array<List, kListsOfGroup> lists;
+  const uint32_t hash = HashOfGroup(group);
+  for (uint32_t i = 0; i < kListsOfGroup; ++i) {
+    if (Table::Cell* const head = groups_.Get(HashOfList(hash, i), kAnyValue)) lists[i] = {&head->value, head->value};
+  }
+  const auto unread = [&lists] {
+    return std::ranges::any_of(lists, [](const List& list) { return list.next != kNone; });
+  };
   std::vector<Entry> entries;
-  Table::Cell* const head = groups_.Get(HashOfGroup(group), kAnyValue);
-  if (head == nullptr) return entries;
+  if (!unread()) return entries;
+  entries.reserve(kPrefetchKeys);
   std::array<uint16_t, 2 * kMostGroupKeys> found{};  // By hash. It numbers `entries` from 1.
   std::array<uint32_t, kMostGroupKeys> last_met;     // The place of the oldest entry so far with the key of each.
-  for (uint32_t* link = &head->value; *link != kNone;) {
-    std::array<Item*, kPrefetchKeys> next;
-    size_t count = 0;
-    for (uint32_t number = *link; number != kNone && count < next.size(); number = next[count++]->link)
-      next[count] = &ItemAt(number);
+  while (unread()) {
+    boost::container::static_vector<std::pair<Item*, List*>, kPrefetchKeys> items;
+    while (items.size() + kListsOfGroup <= items.capacity() && unread()) {
+      for (List& list : lists) {
+        if (list.next == kNone) continue;
+        Item& item = ItemAt(list.next);
+        items.emplace_back(&item, &list);
+        list.next = item.link;
+        if (list.next != kNone) PrefetchLine(&ItemAt(list.next).link);
+      }
+    }
     PrefetchList<2 * kPrefetchKeys> keys;
-    for (const Item* item : std::span(next).first(count)) keys.AddEnds(AddressOf(item->place), kUsualKeyBytes);
+    for (const auto& [item, list] : items) keys.AddEnds(AddressOf(item->place), kUsualKeyBytes);
     keys.Fetch();
-    entries.reserve(count);
-    for (Item* item : std::span(next).first(count)) {
-      if (item->place >= end) {
-        link = &item->link;
-        continue;
-      }
-      const Entry entry = EntryAt(item->place);
-      size_t at = item->hash % found.size();
-      while (found[at] != 0 && !SameKey(entries[found[at] - 1].key, entry.key)) at = (at + 1) % found.size();
-      if (found[at] != 0) {
-        if (std::exchange(last_met[found[at] - 1], item->place) < least_end) {
-          *link = item->link;
+    for (const auto& [item, list] : items) {
+      bool stays = true;
+      if (item->place < end) {
+        const Entry entry = EntryAt(item->place);
+        size_t at = item->hash % found.size();
+        while (found[at] != 0 && !SameKey(entries[found[at] - 1].key, entry.key)) at = (at + 1) % found.size();
+        if (found[at] != 0) {
+          stays = last_met[found[at] - 1] >= least_end;
         } else {
-          link = &item->link;
+          if (entries.size() == kMostGroupKeys) return std::nullopt;
+          entries.push_back(entry);
+          found[at] = static_cast<uint16_t>(entries.size());
         }
-        continue;
+        last_met[found[at] - 1] = item->place;
       }
-      if (entries.size() == kMostGroupKeys) return std::nullopt;
-      last_met[entries.size()] = item->place;
-      entries.push_back(entry);
-      found[at] = static_cast<uint16_t>(entries.size());
-      link = &item->link;
+      stays ? void(list->kept = &item->link) : void(*list->kept = item->link);
     }
   }
   return entries;

@@ -49,7 +49,8 @@ class EntryIndex {
   struct Item {
     uint32_t hash;
     uint32_t place;
-    // The hash of its group, or kNone if it has no tag. Once it is linked, the number of the group's item before it.
+    // The hash of its group, or kNone if it has no tag. Once it is linked, the number of the item before it in
+    // its list.
     uint32_t link;
   };
 
@@ -104,8 +105,8 @@ class EntryIndex {
   std::vector<std::vector<Item>> pages_;
   uint64_t item_bytes_ = 0;
   uint32_t items_ = 0;
-  uint32_t linked_ = 0;  // Items before this one are in their group's list.
-  Table groups_;         // The newest item of each group. Built only once a tag is scanned.
+  uint32_t linked_ = 0;  // Items before this one are in one of their group's lists.
+  Table groups_;         // The newest item of each list. Built only once a tag is scanned.
 };
 
 }  // namespace tercet

@@ -31,6 +31,8 @@ class FakeOwner : public ScanHost {
         map_(map),
         listener_(*runtime.network().Listen({name, 1}, [this](auto stream) { peers.Accept(std::move(stream)); })) {
     peers.SetDirectory([&map](NodeId node) { return map.nodes.at(node).address; });
+    peers.Serve<CallRoll>(
+        [this](const Process&, CallRoll, Responder<CallRoll> respond) { respond(CallRoll::Reply{stamp}); });
   }
 
   void Serve(ShardId id, Shard shard, Epoch follows = {}) {
@@ -86,6 +88,8 @@ class FakeOwner : public ScanHost {
     done({});
   }
 
+  std::vector<EpochWitness> WitnessesOf(const std::vector<ShardEpoch>&) override { return witnesses; }
+
   void ResumeCommits(ShardId shard) override {
     for (Task& write : std::exchange(held_[shard], {})) write();
   }
@@ -97,6 +101,8 @@ class FakeOwner : public ScanHost {
   ScanParticipant participant;
   ScanCoordinator coordinator;
   std::map<ShardId, Shard> shards;
+  std::vector<EpochWitness> witnesses;
+  uint64_t stamp = 1;  // As a witness.
   Task before_pin;
   Task before_confirm;
   Instant replays_until;

@@ -18,6 +18,12 @@ struct RollCall::Call {
   Duration timeout{};
   Callback<Result<>> done;
 
+  void Want(const std::vector<ShardEpoch>& epochs) {
+    unconfirmed = epochs.size();
+    if (!epochs.empty()) wanted.resize(std::ranges::max(epochs, {}, &ShardEpoch::shard).shard + 1);
+    for (const auto& [shard, epoch] : epochs) wanted[shard] = epoch;
+  }
+
   void Hear(const Roll& roll) {
     for (const auto& [shard, epoch] : roll) {
       if (shard >= wanted.size() || wanted[shard] != epoch || epoch == Epoch{}) continue;
@@ -68,15 +74,22 @@ std::vector<NodeId> RollCall::FewThatCover(const Call& call) const {
 
 void RollCall::Confirm(const std::vector<ShardEpoch>& epochs, Duration timeout, Callback<Result<>> done) {
   FindMembers();
-  const auto call =
-      std::make_shared<Call>(Call{.unconfirmed = epochs.size(), .timeout = timeout, .done = std::move(done)});
+  const auto call = std::make_shared<Call>(Call{.timeout = timeout, .done = std::move(done)});
   if (epochs.empty()) return call->FinishIfDecided();
-  call->wanted.resize(std::ranges::max(epochs, {}, &ShardEpoch::shard).shard + 1);
-  for (const auto& [shard, epoch] : epochs) call->wanted[shard] = epoch;
+  call->Want(epochs);
   const std::vector<NodeId> few = FewThatCover(*call);
   for (const auto& [node, heard] : members_) Contains(few, node) ? Ask(call, node) : call->unasked.push_back(node);
   if (few.empty()) return AskTheRest(call);
   runtime_.After(kAskTheRestAfter, life_.Bind([this, call] { AskTheRest(call); }));
+}
+
+std::vector<EpochWitness> RollCall::WitnessesOf(const std::vector<ShardEpoch>& epochs) {
+  FindMembers();
+  Call call;
+  call.Want(epochs);
+  std::vector<EpochWitness> witnesses;
+  for (const NodeId node : FewThatCover(call)) witnesses.push_back({node, members_[node].stamp});
+  return witnesses;
 }
 
 void RollCall::AskTheRest(const std::shared_ptr<Call>& call) {

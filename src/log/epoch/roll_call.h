@@ -6,21 +6,10 @@
 #include <set>
 #include <vector>
 
-#include "cluster/shard_epoch.h"
+#include "cluster/call_roll.h"
 #include "peer/peers.h"
 
 namespace tercet {
-
-// Which of the asker's epochs the receiver is an unsealed member of.
-struct CallRoll {
-  static constexpr std::string_view kName = "log.roll";
-  struct Reply {
-    uint64_t stamp = 0;  // Differs after any change of the receiver's epochs, and from process to process.
-    std::optional<std::vector<ShardEpoch>> epochs;  // Left out if the stamp is the asker's.
-  };
-
-  uint64_t stamp = 0;  // Of the reply that the asker remembers.
-};
 
 // Confirms many epochs at once, as Leader::Confirm does one. It takes one small message to a member node, however many
 // shards the two share. It first asks a few whose last rolls had all the epochs between them, and the others only if
@@ -37,6 +26,8 @@ class RollCall {
   // Succeeds once, for each of `epochs`, another member has said after this call that it stands. They are of distinct
   // shards, and this node leads them. Fails with kUnavailable if the members that answer in time leave one out.
   void Confirm(const std::vector<ShardEpoch>& epochs, Duration timeout, Callback<Result<>> done);
+  // Members whose last rolls had all of `epochs` between them. None if there are no such members.
+  std::vector<EpochWitness> WitnessesOf(const std::vector<ShardEpoch>& epochs);
 
  private:
   struct Heard {

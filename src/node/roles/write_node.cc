@@ -214,14 +214,18 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
     std::erase_if(in_doubt_, [](OwnedShard* shard) { return !shard->batches().in_doubt() || shard->elsewhere(); });
     return !in_doubt_.empty();
   }
+  bool Leased(const std::vector<ShardEpoch>& epochs) const {
+    const auto& lease = node_.map().lease;
+    const auto included = [&lease](const ShardEpoch& each) { return lease.Includes(each.shard, each.epoch); };
+    return epochs.empty() || (lease.Lasts(node_.runtime) && std::ranges::all_of(epochs, included));
+  }
   void Confirm(std::vector<ShardEpoch> epochs, Callback<Result<>> done) override {
-    for (const auto& [shard, epoch] : epochs) {
-      if (node_.map().lease.Covers(node_.runtime, shard, epoch)) continue;
-      return node_.runtime.Post([done = std::move(done), why = node_.map().lease.ending
-                                                                   ? LeaseRanOut()
-                                                                   : Down()]() mutable { done(Fail(why)); });
-    }
-    logs_.Confirm(epochs, node_.settings.request_timeout, std::move(done));
+    if (Leased(epochs)) return logs_.Confirm(epochs, node_.settings.request_timeout, std::move(done));
+    const Error why = node_.map().lease.ending ? LeaseRanOut() : Down();
+    node_.runtime.Post([done = std::move(done), why]() mutable { done(Fail(why)); });
+  }
+  std::vector<EpochWitness> WitnessesOf(const std::vector<ShardEpoch>& epochs) override {
+    return Leased(epochs) ? logs_.WitnessesOf(epochs) : std::vector<EpochWitness>();
   }
   void ResumeCommits(ShardId shard) override {
     group_commit_.SetPutOff(participant_.shards_put_off());
