@@ -61,6 +61,13 @@ Row Bundler::Take() {
 }
 
 std::optional<Row> Overlay(std::span<const Row> newer, const Row& bundle, uint64_t limit, bool reverse) {
+  if (newer.empty() && bundle.bundled <= limit) {
+    // A copy, since the bundle shares its buffer with the answers to other reads.
+    return Row{.live = true,
+               .value = Bytes::Copy(bundle.value.view()),
+               .bundled = bundle.bundled,
+               .expires_at = bundle.expires_at};
+  }
   Bundler merged;
   std::string_view rest = bundle.value.view();
   const char* kept_from = rest.data();  // The rows from here to `rest` are yet to be copied.

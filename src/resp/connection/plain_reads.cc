@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "resp/protocol/bounds.h"
+#include "store/key.h"
 
 namespace tercet::resp {
 namespace {
@@ -18,7 +19,9 @@ static_assert(kMaxKeyBytes <= UINT16_MAX && kSmallBytes + kFraming <= UINT16_MAX
 PlainReads::Number PlainReads::Add(uint32_t sequence, Slot slot, std::string_view key, Protocol protocol,
                                    const ReadMode& mode) {
   if (size() == ring_.size()) Grow();
-  key.copy(Room(key.size()), key.size());
+  char* const place = Room(key.size());
+  CopyShort(place, key);
+  PrefetchLine(place + 2 * kCacheLineBytes);
   slots_[tail_ & mask_] = slot;
   (*this)[tail_] = {.least = mode.at_least,
                     .sequence = sequence,

@@ -11,6 +11,8 @@
 
 namespace tercet {
 
+class StagedRead;
+
 // A node's small reads of keys, whatever their shards: GETs, MGETs and the lookups of conditional writes. Each shard
 // has only one or two in a turn of the loop, which is too few to share any cost. So a turn's reads are sought in memory
 // together, what is left goes to each holder as one flat batch, and one echo from each partner confirms them all.
@@ -44,7 +46,8 @@ class ReadStage {
   // For a read that arrives now. The clock is read once for a group.
   Instant Deadline();
   // As Backend::Get. `position` is as in ReadQueue::Read.
-  void Get(Shard& shard, std::string_view key, std::optional<LogIndex> position, ReadListener& listener, Ticket ticket);
+  void Get(Shard& shard, std::string_view key, const std::optional<LogIndex>& position, ReadListener& listener,
+           Ticket ticket);
   // As ReadQueue::Add, which gets ranges and large reads at once. Like Get, it may answer earlier reads of any shard.
   void Add(Shard& shard, ReadQueue::Read read, AnswerCallback done);
   // For a conditional write, which needs no confirmation. It answers no other read.
@@ -53,22 +56,23 @@ class ReadStage {
   void Flush();
 
  private:
-  class Read;
+  friend StagedRead;
+
   struct Round {
     NodeId partner;
-    std::vector<Read*> reads;
+    std::vector<StagedRead*> reads;
   };
 
-  Read& NewRead(Shard& shard, Instant deadline, std::optional<LogIndex> position);
+  StagedRead& NewRead(Shard& shard, Instant deadline, const std::optional<LogIndex>& position);
   void Enter(Shard& shard, ReadQueue::Read&& read, AnswerCallback done);
-  void Begin(Read& read);
-  void Stage(Read& read);
+  void Begin(StagedRead& read);
+  void Stage(StagedRead& read);
   // A full group is sought at once, while its records are in the processor's cache.
   void SeekIfFull();
   void Seek();
   // Takes as many of the first as make one group, and returns the rest.
-  std::span<Read* const> SeekGroup(std::span<Read* const> reads);
-  void Confirm(Read& read);
+  std::span<StagedRead* const> SeekGroup(std::span<StagedRead* const> reads);
+  void Confirm(StagedRead& read);
 
   Runtime& runtime_;
   const Duration& timeout_;
@@ -79,11 +83,11 @@ class ReadStage {
   ReadListener* listener_ = nullptr;
 
   // A read's record is used again, with its buffers, so a GET allocates nothing.
-  std::vector<std::unique_ptr<Read>> records_;
-  std::vector<Read*> free_;
-  std::vector<Read*> staged_;
+  std::vector<std::unique_ptr<StagedRead>> records_;
+  std::vector<StagedRead*> free_;
+  std::vector<StagedRead*> staged_;
   size_t staged_keys_ = 0;
-  std::vector<Read*> seeking_;
+  std::vector<StagedRead*> seeking_;
   std::optional<Instant> deadline_;
   std::vector<deep::KeyAsker*> askers_;
   std::vector<Round> rounds_;
