@@ -36,6 +36,9 @@ class Repository {
   const Label& label() const { return label_; }
   std::string Describe(const std::string& path) const { return name_ + "/" + path; }
   bool keeps_old_versions() const { return store_->keeps_old_versions(); }
+  // How many calls are worth making at once, and how many bytes cost less to read than to skip with another request.
+  size_t width() const { return store_->width(); }
+  uint64_t cheap_gap_bytes() const { return width() > 1 ? 512 * kKiB : 16 * kKiB; }
   // Whether the label is there. It is not if a folder is not shared, or is no longer mounted.
   Result<> CheckLabel() const;
   // Makes later listings and reads fail, so that work whose result is no longer wanted ends soon.

@@ -22,6 +22,7 @@ Result<UnixMs> ParseTime(std::string_view text) {
 
   std::tm parts{};
   const char* zone = strptime(plain.c_str(), "%Y-%m-%d %H:%M:%S", &parts);
+  if (zone == nullptr) zone = strptime(plain.c_str(), "%Y-%m-%d %H:%M", &parts);
   if (zone == nullptr) return wrong("is not a time");
   if (*zone == '.') {
     do ++zone;

@@ -23,6 +23,7 @@ Command VerifyCommand();
 Command ExportCommand();
 Command ImportCommand();
 Command DeleteCommand();
+Command RollbackCommand();
 Command ArchiveCommand();
 Command SnapshotCommand();
 Command RestoreCommand();

@@ -12,7 +12,8 @@
 #include "cli/commands.h"
 #include "cli/data_flags.h"
 #include "cli/flags/values.h"
-#include "store/paging.h"
+#include "cli/key_patterns.h"
+#include "resp/protocol/glob.h"
 #include "tools/transfer/export_file.h"
 #include "tools/transfer/walks.h"
 
@@ -23,6 +24,7 @@ struct ExportFlags {
   DataFlags data;
   std::string out;
   std::string prefix;
+  std::string match;
   Slots slots;
   PlaceFlags from;
   MomentFlags moment;
@@ -35,10 +37,8 @@ std::string ScratchFolder(const ExportFlags& flags) {
   return out.has_parent_path() && !flags.out.starts_with("/dev/") ? out.parent_path() : ".";
 }
 
-Result<> ReadArchive(const ExportFlags& flags, const transfer::RowSink& sink) {
-  archive::Selection selection{RangeOfPrefix(flags.prefix), flags.slots};
-  if (TagOf(flags.prefix) && flags.slots.Has(flags.prefix))
-    selection.slots = {SlotOf(flags.prefix), SlotOf(flags.prefix)};
+Result<> ReadArchive(const ExportFlags& flags, const std::string& pattern, const transfer::RowSink& sink) {
+  const archive::Selection selection = SelectionOf({pattern}, flags.slots);
   const auto place = flags.from.OpenPatiently(PrintNotice);
   if (!place) return Fail(place.error());
   return flags.moment.Find(**place, PrintNotice).and_then([&](const archive::ArchivedState& moment) {
@@ -74,15 +74,19 @@ Result<> MentionOtherSite(const DataFlags& data) {
 Result<> Export(const ExportFlags& flags) {
   const bool live = flags.from.place.empty();
   if (live && flags.moment.given()) return Fail(Code::kUsage, "only an archive has the past: add --from PLACE");
+  const Result<std::string> pattern = PatternOf(flags.prefix, flags.match);
+  if (!pattern) return Fail(pattern.error());
   const auto source = [&](const transfer::RowSink& sink) {
-    if (!live) return ReadArchive(flags, sink);
+    if (!live) return ReadArchive(flags, *pattern, sink);
     return flags.data.Use([&](transfer::Client& client) {
       const bool has_status = flags.data.gateway.host.empty();
-      const Result<> warned = has_status ? MentionOtherSite(flags.data) : MentionRefusedWrites(client, flags.prefix);
-      return warned.and_then([&] { return ReadCluster(client, flags.prefix, flags.slots, sink); });
+      const std::string_view key = resp::GlobPrefix(*pattern);
+      const Result<> warned = has_status ? MentionOtherSite(flags.data) : MentionRefusedWrites(client, key);
+      return warned.and_then([&] { return ReadCluster(client, *pattern, flags.slots, sink); });
     });
   };
   return transfer::WriteExportFile(flags.out, source, PrintNotice).map([&flags](uint64_t rows) {
+    if (rows == 0 && !flags.match.empty()) PrintNotice("warning: no key matches " + ExplainMismatch(flags.match));
     fmt::print(transfer::IsStandardOutput(flags.out) ? stderr : stdout, "Rows exported: {}.\n", rows);
   });
 }
@@ -99,6 +103,7 @@ Command ExportCommand() {
                                {"--out", Text(flags->out, "FILE"),
                                 "It is replaced once the export is whole. - is the standard output.", kRequired},
                                {"--prefix", KeyPrefix(flags->prefix), "Only the keys that start with this."},
+                               {"--match", KeyPattern(flags->match), "Or only those that fit this, as in SCAN."},
                                SlotsFlag(flags->slots),
                                {"--scratch", Text(flags->scratch, "DIR"),
                                 "Where --from may keep one shard's data. Default: beside --out."},

@@ -42,9 +42,9 @@ std::string Summary(const resp::SlotTable& slot_table) {
   });
   return fmt::format(
       "shards:{}\r\nshards_with_owner_up:{}\r\nwrite_nodes_up:{}\r\nwrite_nodes_down:{}\r\nbackups_up:{}\r\n"
-      "backups_down:{}\r\n",
+      "backups_down:{}\r\ncluster_id:{:016x}\r\n",
       slot_table.shards.size(), served, count(Role::kWrite, true), count(Role::kWrite, false),
-      count(Role::kBackup, true), count(Role::kBackup, false));
+      count(Role::kBackup, true), count(Role::kBackup, false), slot_table.cluster_id);
 }
 
 // Like Redis, it has no line for a database that is empty.

@@ -1,8 +1,11 @@
 #include "archive/read/shard_image.h"
 
 #include <algorithm>
+#include <deque>
 
 #include "base/settings.h"
+#include "store/key_search.h"
+#include "store/rows.h"
 #include "store/steps.h"
 
 namespace tercet::archive {
@@ -18,8 +21,18 @@ WriteOptions ShardImage::write_options() const {
 }
 
 Result<> ShardImage::Load(const Repository& place, const Base& base) {
+  std::vector<RunInfo> runs = base.manifest.runs;
+  if (selection_.narrow()) {
+    value_files_ = IndexFiles(base);
+    for (RunInfo& run : runs) {
+      value_files_.erase(run.table.id);
+      std::erase_if(run.values, [](const ValueFileUse& use) { return !use.lost(); });
+    }
+    if (!value_files_.empty()) values_in_ = &place;
+  }
   std::vector<std::shared_ptr<StoredFile>> handles;
   for (const ArchivedFile& file : base.files) {
+    if (value_files_.contains(file.info.id)) continue;
     const auto incoming = scratch_->Receive(shard_, file.info);
     if (!incoming) return Fail(incoming.error());
     auto copy =
@@ -32,7 +45,7 @@ Result<> ShardImage::Load(const Repository& place, const Base& base) {
     }
     handles.push_back(std::move(*copy));
   }
-  for (const RunInfo& info : base.manifest.runs) {
+  for (const RunInfo& info : runs) {
     auto run = Run::Open(*scratch_, shard_, info);
     if (!run) return Fail(run.error());
     runs_.push_back(std::move(*run));
@@ -47,14 +60,8 @@ void ShardImage::BeginAfter(const Manifest& manifest) {
 }
 
 Result<> ShardImage::Apply(std::string_view batch) {
-  while (!batch.empty()) {
-    const char* start = batch.data();
-    const auto on_stamp = [this](const ShardTime& stamp) { time_.RaiseTo(stamp); };
-    const auto on_entry = [&](const Entry& entry) {
-      if (keys_.Contains(entry.key)) buffer_.append(start, entry.end());
-    };
-    if (!VisitFirst(batch, on_stamp, on_entry)) return Fail(UnknownWrites());
-  }
+  const auto on_stamp = [this](const ShardTime& stamp) { time_.RaiseTo(stamp); };
+  if (!AppendSelected(buffer_, batch, selection_, on_stamp)) return Fail(UnknownWrites());
   return buffer_.size() < buffer_bytes_ ? Result<>() : Flush();
 }
 
@@ -94,22 +101,72 @@ Result<std::shared_ptr<const Run>> ShardImage::Join() {
   });
 }
 
-Result<> ShardImage::Scan(UnixMs now, const RowSink& sink) {
+Result<> ShardImage::Walk(bool keys_only, const std::function<Result<>(Row&)>& take) {
   if (Result<> flushed = Flush(); !flushed) return flushed;
-  time_.RaiseTo({.wall = now});
-  Query query{.range = keys_, .step = StepSize{kStepBytes, true}};
+  Query query{.range = selection_.keys, .keys_only = keys_only, .step = StepSize{kStepBytes, true}};
   for (;;) {
     auto found = Search({}, runs_, query, true, Io::kBlocking);
     if (!found) return Fail(found.error());
     std::optional<std::string> rest = found->cut_short ? found->rows.back().key + '\0' : TakeStop(found->rows);
     for (Row& row : found->rows) {
-      row.AgeTo(time_);
-      if (!row.live && !row.version) continue;
-      if (Result<> taken = sink(row); !taken) return taken;
+      if (!selection_.Has(row.key)) continue;
+      if (Result<> taken = take(row); !taken) return taken;
     }
     if (!rest) return {};
     query.range->start = std::move(*rest);
   }
+}
+
+Result<> ShardImage::Scan(UnixMs now, const RowSink& sink) {
+  time_.RaiseTo({.wall = now});
+  std::vector<Row> waiting;  // For their values.
+  uint64_t waiting_bytes = 0;
+  const auto pass_on = [&] {
+    Result<> taken = FillValues(waiting);
+    for (const Row& row : waiting) taken = taken.and_then([&] { return sink(row); });
+    waiting.clear();
+    waiting_bytes = 0;
+    return taken;
+  };
+  const auto take = [&](Row& row) -> Result<> {
+    row.AgeTo(time_);
+    if (!row.live && !row.version) return {};
+    if (values_in_ == nullptr) return sink(row);
+    waiting_bytes += StepBytes(row.key, row.size);
+    waiting.push_back(std::move(row));
+    return waiting_bytes < buffer_bytes_ ? Result<>() : pass_on();
+  };
+  return Walk(values_in_ != nullptr, take).and_then(pass_on);
+}
+
+Result<> ShardImage::FillValues(std::span<Row> rows) const {
+  std::deque<BaseState> states;
+  std::vector<std::pair<const BaseState*, Row*>> archived;
+  Allowance allowance(Io::kBlocking);
+  Slab slab;
+  const auto on_found = [&](size_t i, std::string_view encoded, const LocalRun& run) -> Result<> {
+    const Result<State> state = run.Parse(encoded);
+    if (!state) return Fail(state.error());
+    if (state->form != Form::kPointer || !value_files_.contains(state->pointer.file))
+      return FillRow(rows[i], *state, &run, false, allowance, slab);
+    return BaseState::Of(shard_, value_files_, encoded).map([&](BaseState found) {
+      archived.emplace_back(&states.emplace_back(std::move(found)), &rows[i]);
+    });
+  };
+  for (size_t first = 0; first < rows.size(); first += KeySearch::kMostKeys) {
+    KeySearch search(allowance);
+    for (size_t i = first; i < std::min(rows.size(), first + KeySearch::kMostKeys); ++i) {
+      if (rows[i].live) search.Add(rows[i].key, i, runs_);
+    }
+    if (Result<> searched = search.Search(on_found); !searched) return searched;
+  }
+  return archived.empty() ? Result<>() : FetchValues(*values_in_, archived);
+}
+
+Result<> ShardImage::ScanAsStored(const RowSink& sink) { return Walk(false, sink); }
+
+Result<Found> ShardImage::Find(const Query& query) {
+  return Flush().and_then([&] { return Search({}, runs_, query, true, Io::kBlocking); });
 }
 
 }  // namespace tercet::archive

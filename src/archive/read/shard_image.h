@@ -1,23 +1,28 @@
 #pragma once
 
+#include "archive/read/file_ranges.h"
 #include "archive/read/reader.h"
 #include "store/run.h"
 
 namespace tercet::archive {
 
-// A range of one shard's keys, rebuilt in scratch files: the runs of a base, and over them runs that are made from its
-// log. Calls block.
+// The selected keys of one shard, rebuilt in scratch files: the runs of a base, and over them runs that are made from
+// its log. Calls block.
 class ShardImage {
  public:
-  ShardImage(std::shared_ptr<FileStore> scratch, ShardId shard, KeyRange keys, uint64_t buffer_bytes)
-      : scratch_(std::move(scratch)), shard_(shard), keys_(std::move(keys)), buffer_bytes_(buffer_bytes) {}
+  ShardImage(std::shared_ptr<FileStore> scratch, ShardId shard, Selection selection, uint64_t buffer_bytes)
+      : scratch_(std::move(scratch)), shard_(shard), selection_(std::move(selection)), buffer_bytes_(buffer_bytes) {}
 
+  // For a narrow selection the values stay in `place`, which must then outlive this, and only Scan can read them.
   Result<> Load(const Repository& place, const Base& base);
   // In place of Load, for the log alone.
   void BeginAfter(const Manifest& manifest);
   Result<> Apply(std::string_view batch);
   // Values that have expired by `now` count as deleted.
   Result<> Scan(UnixMs now, const RowSink& sink);
+  // These two give rows as they are stored, with every tombstone. The query is of keys.
+  Result<> ScanAsStored(const RowSink& sink);
+  Result<Found> Find(const Query& query);
   // All that it holds as one run, with its tombstones. Null if that is nothing.
   Result<std::shared_ptr<const Run>> Join();
   const ShardTime& time() const { return time_; }
@@ -25,14 +30,18 @@ class ShardImage {
 
  private:
   Result<> Flush();
+  Result<> Walk(bool keys_only, const std::function<Result<>(Row&)>& take);
+  Result<> FillValues(std::span<Row> rows) const;
   Result<> MergeNewest(size_t count);
 
   const std::shared_ptr<FileStore> scratch_;
   const ShardId shard_;
-  const KeyRange keys_;
+  const Selection selection_;
   const uint64_t buffer_bytes_;
   std::string buffer_;  // Entries that are newer than every run, oldest first.
   Runs runs_;
+  const Repository* values_in_ = nullptr;  // Unless all files are in the scratch store.
+  FilesById value_files_;                  // Those that are not.
   LogIndex covered_ = 0;
   uint64_t flushes_ = 0;
   ShardTime time_;

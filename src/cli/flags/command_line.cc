@@ -101,6 +101,10 @@ Result<> FillFlags(Parsed& parsed, const std::list<Parsed>& all) {
     if (!flag.value.repeats) words.erase(std::unique(words.begin(), words.end()), words.end());
     if (!flag.value.repeats && words.size() > 1) return Fail(Code::kInvalid, flag.name + " takes one value");
     for (const std::string& word : words) {
+      // A shell's variable that is not set lets a flag swallow the next, which may be --dry-run.
+      const std::string name = word.substr(0, word.find('='));
+      if (name.starts_with("--") && std::ranges::count(parsed.command->flags, name, &Flag::name) > 0)
+        return Fail(Code::kInvalid, fmt::format("{} has no value before {}", flag.name, name));
       if (auto taken = flag.value.take(flag.value.verbatim ? word : Tidy(word)); !taken) {
         return Fail(Code::kInvalid, fmt::format("{}: {}", flag.name, taken.error().message));
       }

@@ -16,14 +16,8 @@ constexpr size_t kWordsOfRow = 4;
 // SCANFROM or EXPORTFROM, from the first page to the last.
 class Walk {
  public:
-  Walk(Client& cluster, std::string_view command, std::string_view prefix, Slots slots)
-      : cluster_(cluster), command_(command), slots_(slots) {
-    for (const char byte : prefix) {
-      if (std::string_view("*?[\\").find(byte) != std::string_view::npos) pattern_ += '\\';
-      pattern_ += byte;
-    }
-    pattern_ += '*';
-  }
+  Walk(Client& cluster, std::string_view command, std::string_view pattern, Slots slots)
+      : cluster_(cluster), command_(command), slots_(slots), pattern_(pattern) {}
 
   bool ended() const { return !shard_; }
 
@@ -51,7 +45,7 @@ class Walk {
 
 }  // namespace
 
-Result<> ReadCluster(Client& cluster, std::string_view prefix, Slots slots, const RowSink& sink) {
+Result<> ReadCluster(Client& cluster, std::string_view pattern, Slots slots, const RowSink& sink) {
   const auto take = [&sink](wire::Reply words) -> Result<> {
     for (; words.size() >= kWordsOfRow; words = words.subspan(kWordsOfRow)) {
       Row row{.key = words[0].text, .expires_at = static_cast<UnixMs>(words[3].number)};
@@ -62,7 +56,7 @@ Result<> ReadCluster(Client& cluster, std::string_view prefix, Slots slots, cons
     return {};
   };
   Result<> read = cluster.Call({"READONLY"});
-  for (Walk walk(cluster, "EXPORTFROM", prefix, slots); read && !walk.ended();) read = walk.Next(take);
+  for (Walk walk(cluster, "EXPORTFROM", pattern, slots); read && !walk.ended();) read = walk.Next(take);
   return read;
 }
 
@@ -77,11 +71,12 @@ Result<std::optional<std::string>> RefusalOfWrites(Client& cluster, std::string_
   return cluster.Await().map([&refusal] { return refusal; });
 }
 
-Result<> DeletePrefix(Client& cluster, std::string_view prefix, bool dry_run, uint64_t& keys, const Notice& notice) {
+Result<> DeleteKeys(Client& cluster, std::string_view pattern, Slots slots, bool dry_run, uint64_t& keys,
+                    const Notice& notice) {
   Writes writes(cluster);
   Progress progress;
   Result<> done;
-  for (Walk walk(cluster, "SCANFROM", prefix, {}); done && !walk.ended();) {
+  for (Walk walk(cluster, "SCANFROM", pattern, slots); done && !walk.ended();) {
     std::vector<std::string> found;
     done = walk.Next([&](wire::Reply page) {
       for (const wire::Token& key : page) found.emplace_back(key.text);

@@ -6,13 +6,14 @@
 // These go through a live cluster a page at a time, so they see no single instant.
 namespace tercet::transfer {
 
-// Gives each key that starts with `prefix`, and each such deletion that remembers a version. It reads the backups.
-Result<> ReadCluster(Client& cluster, std::string_view prefix, Slots slots, const RowSink& sink);
+// Gives each key that fits `pattern`, and each such deletion that remembers a version. It reads the backups.
+Result<> ReadCluster(Client& cluster, std::string_view pattern, Slots slots, const RowSink& sink);
 
 // The error with which the owner of `key` would refuse any write now, if it would. It changes nothing.
 Result<std::optional<std::string>> RefusalOfWrites(Client& cluster, std::string_view key);
 
-// Deletes the keys that start with `prefix`, unless it is a `dry_run`. `keys` counts them, even if it then fails.
-Result<> DeletePrefix(Client& cluster, std::string_view prefix, bool dry_run, uint64_t& keys, const Notice& notice);
+// Deletes the keys that fit `pattern`, unless it is a `dry_run`. `keys` counts them, even if it then fails.
+Result<> DeleteKeys(Client& cluster, std::string_view pattern, Slots slots, bool dry_run, uint64_t& keys,
+                    const Notice& notice);
 
 }  // namespace tercet::transfer
