@@ -72,6 +72,15 @@ void BarredSlots::OnQuiet(uint64_t replies) {
   quiet_ = replies + 1;
 }
 
+// A bar lingers by the time at which a write arrives, and dispatch may come much later.
+void BarredSlots::OnPause(uint64_t position, Instant now) {
+  if (read_ <= (pauses_.empty() ? heard_ : pauses_.back().read)) return;
+  const auto lingers = [&](const auto& each) { return each.second.replies < read_ && Lingers(each.second, now); };
+  if (std::ranges::any_of(bars_, lingers)) return;
+  if (pauses_.empty() || pauses_.back().position != position) pauses_.push_back({position});
+  pauses_.back().read = read_;
+}
+
 void BarredSlots::OnInput() {
   if (read_ >= quiet_) answered_ = std::max(answered_, quiet_);
 }

@@ -48,6 +48,14 @@ class BarredSlots {
   void OnQuiet(uint64_t replies);
   // The same, but for the start of one command. That may still be an earlier write, so it is refused.
   void OnQuietInACommand() { heard_after_write_ = read_; }
+  // The client has sent no more than `position` bytes, some of which wait. What it has read by now, it has heard for
+  // all that follows those.
+  void OnPause(uint64_t position, Instant now);
+  // The next command begins there.
+  void OnDispatched(uint64_t position) {
+    for (; !pauses_.empty() && pauses_.front().position <= position; pauses_.pop_front())
+      heard_ = std::max(heard_, pauses_.front().read);
+  }
   // Call it before the input is dispatched.
   void OnInput();
   // The door refuses, so there is no hurry to end a bar.
@@ -76,6 +84,11 @@ class BarredSlots {
     Duration linger{};
   };
 
+  struct Pause {
+    uint64_t position = 0;
+    uint64_t read = 0;  // As `read_`.
+  };
+
   static bool Lingers(const Bar& bar, Instant now) { return bar.lingerers > 0 || now < bar.until; }
   bool Holds(const Bar& bar, Instant now) const { return heard_ <= bar.replies || Lingers(bar, now); }
   Bar* Holding(Slot slot, Instant now);
@@ -83,6 +96,7 @@ class BarredSlots {
 
   std::map<Slot, Bar> bars_;
   Ring<Refusal> unanswered_;
+  Ring<Pause> pauses_;  // Both fields rise, so there are no more than the commands that were read ahead.
   Bytes latest_error_;
   uint64_t latest_ = 0;
   // Each is one more than a count of replies, or zero.

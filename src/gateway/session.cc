@@ -201,6 +201,7 @@ size_t Session::Consume(const Bytes& input) {
   if (dispatcher_.has_permit()) stream_->Trust();
   while (consumed_ < received && !closing_ && !paused_) {
     orders().outage_clock().OnDispatched(consumed_);
+    dispatcher_.bars().OnDispatched(consumed_);
     paused_ = yields_ || !HasRoom();
     if (paused_) break;
     const std::string_view rest = input.view().substr(consumed_ - before);
@@ -247,9 +248,11 @@ void Session::NoteReading() {
 void Session::NoteQuiet() {
   const bool whole = consumed_ == received_;
   if (!AwaitsProof() || parser_.skipping() || stream_->queued_bytes() > 0) return;
-  if (!whole && !(in_a_command_ && dispatcher_.HasOutlastedFence())) return;
-  if (context_.shared.socket_inspector->HasInput(*stream_)) return;
-  whole ? dispatcher_.bars().OnQuiet(orders().written_replies().all) : dispatcher_.bars().OnQuietInACommand();
+  const bool torn = !whole && in_a_command_;
+  if ((torn && !dispatcher_.HasOutlastedFence()) || context_.shared.socket_inspector->HasInput(*stream_)) return;
+  BarredSlots& bars = dispatcher_.bars();
+  if (whole) return bars.OnQuiet(orders().written_replies().all);
+  torn ? bars.OnQuietInACommand() : bars.OnPause(received_, context_.runtime.Now());
 }
 
 void Session::SeekProof() {
