@@ -79,6 +79,9 @@ void BarredSlots::OnPause(uint64_t position, Instant now) {
   if (std::ranges::any_of(bars_, lingers)) return;
   if (pauses_.empty() || pauses_.back().position != position) pauses_.push_back({position});
   pauses_.back().read = read_;
+  for (auto& [slot, bar] : bars_) {
+    if (bar.cause < read_ && !bar.cause_heard_at) bar.cause_heard_at = now;
+  }
 }
 
 void BarredSlots::OnInput() {

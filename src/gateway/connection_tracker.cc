@@ -162,6 +162,9 @@ void ConnectionTracker::OnHangUp(const Flow& flow) {
   peer_ = Peer::kServed;
   hung_up_at_ = context_.now;
   replies_at_hang_up_ = Replies();
+  // No step follows the last reply's leaving, so a stall may have ended unseen.
+  const bool served = flow.answered && flow.consumed && stream_->delivered();
+  stalled_ = stalled_ && (!served || HasUnread());
   if (stalled_) quarantine_.Restart(AsSlowCall(), context_.now);
   // Had their replies been left unread, it would have ended with a reset.
   if (older_precede_pause_ && !HasUnread()) requests_.written().DropOlder();
