@@ -65,6 +65,7 @@ Dispatcher::Dispatcher(Context& context, SessionId session, LinkPools& link_pool
     return;
   }
   card_->Enrol(context.shared.activity.roster, client_, dialled_);
+  if (state.remains.opened_ns == 0 && state.login.empty()) return;
   card_->Inherit(state.login.size() == 2 ? std::optional(state.login[0]) : std::nullopt,
                  state.remains.opened_ns != 0 ? context.now - connection_tracker_.opened_at() : Duration());
 }

@@ -172,10 +172,9 @@ void Link::TellClientLeft(uint32_t client) {
 void Link::Hail(bool wants_slot_table) {
   if (plan_.greeting.sender != 0) TellSettled();
   link::Hail hail{.replies_heard = replies_,
-                  .presence = context_.shared.presence,
+                  .presence = context_.shared.PresenceAt(context_.now),
                   .roll_call_heard = context_.shared.stopping ? 0 : roll_call_,
                   .wants_sightings = context_.shared.crash_undecided};
-  if (hail.presence) hail.presence->stopped = context_.shared.stopped_cleanly;
   if (wants_slot_table) {
     hail.slot_table_known = context_.routing_table.digest();
     hail.nodes_known = context_.routing_table.NodesKnown(context_.now);

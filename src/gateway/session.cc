@@ -418,7 +418,8 @@ void Session::Step(bool news) {
     if (idle() && !connection_tracker.AwaitsReset() &&
         ((input_ended_ && connection_tracker.settled()) || !dispatcher_.has_permit() || stream_->delivered()))
       Detach();
-  } else if (releasing() && (dropping_ ? idle() : !owes_replies()) && dispatcher_.ReadyToLeave()) {
+  } else if (releasing() && (dropping_ ? idle() : !owes_replies()) && dispatcher_.ReadyToLeave() &&
+             dispatcher_.card().Depart()) {
     connection_tracker.ForgetIfRested({.answered = true, .consumed = true});
     ConnectionState state = dispatcher_.Export();
     (*heir_)(LetGo(), std::move(state));

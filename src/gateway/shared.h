@@ -39,6 +39,14 @@ struct Shared {
            (sibling_crashed && sibling_crashed(now));
   }
 
+  std::optional<resp::link::Presence> PresenceAt(Instant now) const {
+    std::optional<resp::link::Presence> told = presence;
+    if (!told) return told;
+    told->stopped = stopped_cleanly;
+    told->cleared = !crash_undecided && !RefusesWrites(now);
+    return told;
+  }
+
   const uint64_t id;
   std::atomic<uint64_t> cluster_id = 0;
   const std::shared_ptr<Positions> kept_positions;

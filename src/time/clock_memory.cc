@@ -36,8 +36,9 @@ void ClockMemory::RaiseEra(ClockEra era) {
   Save();
 }
 
-void ClockMemory::NoteTime(UnixMs steady) {
-  if (std::max(steady, last_known_) - std::min(steady, last_known_) >= UnixMs{kSaveEvery / 1ms}) last_known_ = steady;
+void ClockMemory::NoteTime(UnixMs steady, bool fresh) {
+  if (fresh || std::max(steady, last_known_) - std::min(steady, last_known_) >= UnixMs{kSaveEvery / 1ms})
+    last_known_ = steady;
   Save();
 }
 

@@ -26,7 +26,8 @@ class ClockMemory {
   // Requires: `count` is above confirmations().
   void NoteConfirmation(uint32_t count, Duration step, UnixMs time_since);
   void RaiseEra(ClockEra era);
-  void NoteTime(UnixMs steady);
+  // Unless it must be `fresh`, the time is saved only after kSaveEvery.
+  void NoteTime(UnixMs steady, bool fresh);
   void NoteVoid(bool knows);
   void NoteSynced(bool synced) { synced_ = synced; }
   // Starts to save what the disk lacks. Call it again and again, since a save may fail.

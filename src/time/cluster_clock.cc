@@ -65,6 +65,8 @@ ClockReading ClusterClock::Answer(const AskWallClock& ask) const {
 
 bool ClusterClock::guards_expiry() const { return features::kWallTime.In(control_.version()); }
 
+bool ClusterClock::names_seconds() const { return control_.archive().order().on(); }
+
 UnixMs ClusterClock::ToNow(Duration time) const {
   return static_cast<UnixMs>(std::max<int64_t>((time + runtime_.Now().time_since_epoch()) / 1ms, 0));
 }
@@ -101,7 +103,10 @@ void ClusterClock::Poll() {
   if (!agreed()) return;
   Steer();
   Settle();
-  if (guards_expiry()) memory_.NoteTime(ToNow(times_->steady - MayLead() - MayHaveSlewed()));
+  if (guards_expiry()) {
+    const UnixMs reached = ToNow(times_->steady - MayLead() - MayHaveSlewed());
+    memory_.NoteTime(reached, /*fresh=*/names_seconds() && reached > memory_.last_known());
+  }
   WarnOfOwnClock();
   AskWitnesses();
 }
@@ -139,8 +144,8 @@ void ClusterClock::OnAnswer(const Question& question, const Result<ClockReading>
   // unless this answer has brought one. The last known time is never ahead by what a stray boot clock adds, so one
   // faulty node does not cost every shard a new base.
   if (settled() && features::kEras.In(control_.version()) &&
-      ToNow(times_->steady + ClockMemory::kSaveEvery) <= memory_.last_known()) {
-    memory_.NoteTime(ToNow(times_->steady));
+      ToNow(times_->steady + kLeastEraFall) <= memory_.last_known()) {
+    memory_.NoteTime(ToNow(times_->steady), /*fresh=*/true);
     memory_.RaiseEra(era_before + 1);
   }
   // The others have closed their links during the silence, and writes can't wait for the next poll.

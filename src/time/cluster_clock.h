@@ -110,6 +110,11 @@ class ClusterClock {
   using Bounds = TimeBounds;
   using Question = ClockPoller::Question;
 
+  // While the archive is on, each poll saves the time. So no second that it has named is over kPollEvery ahead of the
+  // saved time, and a fall of kLeastEraStep ends at least this far behind that, across a restart too.
+  static constexpr Duration kLeastEraFall = kLeastEraStep - kPollEvery;
+  static_assert(kLeastEraFall > kMostDrift, "following drift must cost no shard a new base");
+
   static constexpr Duration kSeekEvery = 100ms;
   static constexpr int kLooksPerPoll = 4;  // At the boot clock, so that a silence of kError is no late timer.
   // A time daemon slews by at most a twelfth, so the boot clock is within kError for this long after most confirmed it.
@@ -163,6 +168,7 @@ class ClusterClock {
   Duration OwnWall() const { return WallClockAtBoot(runtime_); }
   UnixMs ToNow(Duration time) const;
   bool guards_expiry() const;
+  bool names_seconds() const;  // Of an archive.
   bool settled() const { return agreed() && !times_->resumed; }
 
   // cluster_clock_bounds.cc

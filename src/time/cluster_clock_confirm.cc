@@ -23,7 +23,8 @@ void ClusterClock::OnTrust() {
   const std::optional<Bounds> clocks = Count(Voters::kAskedAnew);
   if (Doubt() == 0s || !clocks || !clocks->Holds(times_->shown, kMostDrift)) return;
   memory_.NoteConfirmation(memory_.confirmations() + 1, Doubt(), ToNow(times_->shown));
-  if (Doubt() <= -kLeastEraStep && features::kEras.In(control_.version())) memory_.RaiseEra(era() + 1);
+  const Duration least = times_->resumed ? kLeastEraFall : kLeastEraStep;
+  if (Doubt() <= -least && features::kEras.In(control_.version())) memory_.RaiseEra(era() + 1);
   Believe();
   times_->provisional = false;
   // The last votes of machines that are down would demand the old time.

@@ -14,30 +14,19 @@ class KnownArchiveBeforeEras : public LaggingSource {
   KnownArchiveBeforeEras() : LaggingSource(kShards, features::kEras.since - 1) {}
 };
 
+// They fail just as the step is confirmed, before a controller can know.
 TEST_F(KnownArchiveBeforeEras, TheClocksAreSetBackPastTheStartOfAnArchiveWithSomeShardsDown) {
-  ASSERT_NO_FATAL_FAILURE(SetClocksBackWhileSomeShardsAreDown(Triggered() ? 50s : 0s));
+  for (const std::string& name : source.Nodes()) source.host(name).SetWallClockError(Triggered() ? -50s : 0s);
+  world.RunFor(4s);
+  for (const char* name : {"write-1", "write-2", "backup-1"}) source.host(name).CutPower();
+  std::ignore = TryToConfirmTime(source);
+  world.RunFor(8s);
+  Write("new");
   world.RunFor(60s);
   for (const TimeSpan& span : archive.Times()) {
     const auto rows = archive.Export(span.last).value();
     for (const auto& [key, row] : rows) Promised(row.value.view() == "old", "a second mixes two times");
   }
-}
-
-TEST_F(KnownArchiveBeforeEras, SomeShardsAreDownWhileTheClocksLeapAheadAndBack) {
-  const auto down = {"write-1", "write-2", "backup-1"};
-  for (const char* name : down) source.host(name).CutPower();
-  world.RunFor(8s);
-  for (const Duration error : {Triggered() ? 1h : 0h, 0h}) {
-    SetAndConfirmClocks(source, error);
-    world.RunFor(6s);
-  }
-  for (const char* name : down) ASSERT_TRUE(Succeeded(source.Start(name)));
-  world.RunFor(20s);
-  ASSERT_EQ(Write("new").size(), kShards);
-  world.RunFor(20s);
-  const auto rows = archive.Export(std::nullopt).value();
-  ASSERT_EQ(rows.size(), kShards);
-  for (const auto& [key, row] : rows) Promised(row.value.view() == "new", "the archive's seconds end at the leap");
 }
 
 class KnownArchivePowerCut : public Script {

@@ -9,11 +9,6 @@ def test_no_second_mixes_two_times_though_the_clocks_were_set_back_before_the_up
     simulate_with_control("TheClocksAreSetBackPastTheStartOfAnArchiveWithSomeShardsDown")
 
 
-@known("ZA4", seconds=3, strict=True)
-def test_an_archive_offers_new_seconds_though_some_shards_missed_a_leap_before_the_upgrade():
-    simulate_with_control("SomeShardsAreDownWhileTheClocksLeapAheadAndBack")
-
-
 @known("UK1", seconds=3, strict=True)
 def test_a_power_cut_leaves_no_hole_though_one_node_returns_late():
     simulate_with_control("ANodeReturnsTenSecondsAfterTheOthers")

@@ -45,42 +45,6 @@ def lose_folder(gateway):
     shutil.rmtree(gateway.folder / "home")
 
 
-@known("SC1", seconds=10)
-def test_a_folder_that_is_put_back_in_time_hides_no_crash(gateway):
-    """The folder itself stays, as when its volume returns to a snapshot."""
-    assert gateway.start()[0] == 0 and count(gateway.address) == ":1"
-    gateway.end(signal.SIGKILL)
-    for marker in gateway.folder.glob("home/running-*"):
-        marker.unlink()
-    assert gateway.start()[0] == 0
-    promised(count(gateway.address) != ":2", "a repeat ran")
-
-
-@known("SC1", seconds=10)
-def test_a_new_folder_at_another_port_of_loopback_hides_no_crash(gateway):
-    """A proxy leads the same clients there."""
-    assert gateway.start()[0] == 0 and count(gateway.address) == ":1"
-    gateway.end(signal.SIGKILL)
-    lose_folder(gateway)
-    host, port = gateway.address[0], gateway.address[1] - 1
-    gateway.flags = [flag for flag in gateway.flags if not flag.startswith("--socket")]
-    assert gateway.start(f"--listen={host}:{port}")[0] == 0
-    promised(count((host, port)) != ":2", "a repeat ran")
-
-
-@known("SC2", seconds=25)
-def test_a_crash_that_has_been_fenced_does_not_count_at_each_later_start(gateway):
-    assert gateway.start()[0] == 0 and count(gateway.address) == ":1"
-    gateway.end(signal.SIGKILL)
-    lose_folder(gateway)
-    assert gateway.start()[0] == 0
-    wait_until(lambda: count(gateway.address) == ":2", what="the fence to end")
-    gateway.end(signal.SIGTERM)
-    lose_folder(gateway)
-    assert gateway.start()[0] == 0
-    promised(count(gateway.address) == ":3", "a write was refused after a clean stop")
-
-
 @known("SC2", seconds=15)
 def test_a_clean_stop_that_no_node_heard_is_no_crash(cluster, gateway):
     assert gateway.start()[0] == 0 and count(gateway.address) == ":1"

@@ -68,13 +68,3 @@ def test_a_link_that_floods_at_once_is_named_within_six_seconds():
 @known("O52", seconds=3, strict=True)
 def test_a_backup_sheds_the_files_that_its_link_is_too_thin_for():
     simulate("ABackupsLinkHoldsButIsTooThinForItsFiles")
-
-
-@known("SE1", seconds=1, strict=True)
-def test_a_pause_ends_a_run_of_refusals_though_input_waits_behind_a_slow_command():
-    simulate_with_control("AClientPausesWhileItsInputWaitsBehindASlowCommand")
-
-
-@known("SE3", seconds=10)
-def test_a_client_that_closes_in_order_after_a_stall_does_not_restart_a_quarantine():
-    simulate("AClientClosesInOrderJustAfterAStall")

@@ -312,6 +312,30 @@ TEST_P(ArchiveErasOfEqualSites, AreFollowedThoughTheLogsGoBackToAnEarlierOneAndF
   ExpectThatAllGoesOn();
 }
 
+// The parameter is how old the nodes' saved time would be, in seconds, if they saved it no more often than without an
+// archive.
+class ArchiveErasAcrossAStop : public LaggingSource {
+ protected:
+  ArchiveErasAcrossAStop() : LaggingSource(kShards) {}
+
+  ClockEra EraAfterAStop(Duration step) {
+    world.RunFor(GetParam() * 1s);
+    for (const std::string& name : source.Nodes()) {
+      source.host(name).CutPower();
+      source.host(name).SetWallClockError(step);
+    }
+    for (const std::string& name : source.Nodes()) EXPECT_TRUE(Succeeded(source.Start(name)));
+    world.RunFor(5s);
+    ConfirmTime(source);
+    world.RunFor(30s);
+    return archive.Find({.by_time = true}).value().era();
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Ages, ArchiveErasAcrossAStop, testing::Range(0U, 5U), testing::PrintToStringParamName());
+
+TEST_P(ArchiveErasAcrossAStop, BeginWithASmallStep) { EXPECT_EQ(EraAfterAStop(-5s), 1); }
+TEST_P(ArchiveErasAcrossAStop, DoNotBeginWithDrift) { EXPECT_EQ(EraAfterAStop(-1500ms), 0); }
+
 // Both sites begin at the version before eras.
 class ArchiveBeforeEras : public ArchiveEras {
  protected:
@@ -357,6 +381,21 @@ TEST_P(ArchiveBeforeEras, IsFollowedThroughAStepBackAndThenThroughTheUpgradeWith
   SetAndConfirmClocks(source, -1h);
   world.RunFor(20s);
   ExpectThatAllGoesOn();
+}
+
+TEST_P(ArchiveBeforeEras, TakesAStepBackOnlyWhileEveryShardServes) {
+  SwitchOff(some);
+  SetAndConfirmClocks(source, 1h);
+  world.RunFor(6s);
+  for (const std::string& name : source.Nodes()) source.host(name).SetWallClockError(0s);
+  world.RunFor(4s);
+  EXPECT_THAT(ErrorOf(TryToConfirmTime(source)), HasSubstr("would mix two times"));
+  SwitchOn(some);
+  ConfirmTime(source);
+  world.RunFor(20s);
+  WriteAndNote("new");
+  world.RunFor(20s);
+  EXPECT_THAT(ValuesAt(std::nullopt), Each("new"));
 }
 
 TEST_P(ArchiveBeforeEras, TellsAStandbyToUpgradeBeforeItTakesASecondOfALaterOne) {

@@ -1,5 +1,6 @@
 // No write passes a refusal that it has crossed, and no client that has read its refusals is refused for ever.
 
+#include "resp/protocol/bounds.h"
 #include "whole/harness/gateway_script.h"
 
 namespace tercet::whole::gateway_bars_test {
@@ -122,6 +123,66 @@ TEST_F(GatewayBars, SoIsOneThatAlwaysHasARefusalOnItsWayAndNoWritePassesThat) {
     }
   }
   EXPECT_EQ(reply, "OK");
+}
+
+class GatewayInAStall : public GatewayScript {
+ protected:
+  GatewayInAStall() : GatewayScript({}, {.deadline = 30s}) {}
+};
+
+TEST_F(GatewayInAStall, APauseEndsABarThoughInputWaitsBehindASlowCommand) {
+  const std::string held = "held";
+  const std::string fenced = KeyElsewhere(held);
+  PlainClient other(cluster, gateway);
+  for (PlainClient* client : {&app, &other}) ASSERT_EQ(client->Call({"GET", held}), "(nil)");
+  // A client with no name would get its pipeline's replies all at once.
+  ASSERT_EQ(other.Call({"CLIENT", "SETINFO", "LIB-NAME", "ioredis"}), "OK");
+  const std::string owner = cluster.OwnerOf(held);
+  cluster.host(cluster.controllers().front()).Kill();
+  cluster.host(owner).Kill();
+  app.Send({"INCR", fenced});
+  app.Send({"INCR", held});
+  world.RunFor(1s);
+  app.Close();
+
+  // The first reads wait for the dead owner, and the rest for room at the gateway.
+  std::vector<probe::Command> pipeline = {{"INCR", fenced}};
+  pipeline.insert(pipeline.end(), 2 * resp::kMaxCommandsInFlight, {"GET", held});
+  for (const probe::Command& command : pipeline) other.Send(command);
+  ASSERT_THAT(other.Next(1s), StartsWith("-UNCERTAIN"));
+  world.RunFor(3s);
+  ASSERT_EQ(other.replies_waiting(), 0U);
+  other.Send({"SET", fenced + "innocent", "v"});
+  Start(cluster.controllers().front());
+  Start(owner);
+  for (size_t i = 1; i < pipeline.size(); ++i) other.Next();
+  EXPECT_EQ(other.Next(), "OK");
+}
+
+TEST_F(GatewayInAStall, AClientThatClosesRightAfterItsLastReplyRestartsNoQuarantine) {
+  const std::string held = "held";
+  const std::string fenced = KeyElsewhere(held);
+  PlainClient other(cluster, gateway);
+  for (PlainClient* client : {&app, &other}) ASSERT_EQ(client->Call({"GET", held}), "(nil)");
+  const std::string owner = cluster.OwnerOf(held);
+  cluster.host(cluster.controllers().front()).Kill();
+  cluster.host(owner).Pause(true);
+  app.Send({"INCR", fenced});
+  app.Send({"INCR", held});
+  world.RunFor(1s);
+  app.Close();
+  cluster.host(owner).Pause(false);
+  world.RunFor(7s);
+  ASSERT_THAT(other.Call({"INCR", fenced}), StartsWith("-UNCERTAIN"));
+
+  cluster.host(owner).Pause(true);
+  other.Send({"SET", "{held}other", "v"});
+  world.RunFor(1s);
+  cluster.host(owner).Pause(false);
+  ASSERT_EQ(other.Next(), "OK");
+  other.Close();
+  world.RunFor(5s);
+  EXPECT_EQ(PlainClient(cluster, gateway).Call({"INCR", fenced}), ":2");
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-// What a gateway with a new folder concludes from the nodes' answers.
+// What a gateway that starts concludes from the nodes' answers.
 
 #include "gateway/quarantine/crash_search.h"
 #include "resp/connection/known_gateways.h"
@@ -8,6 +8,8 @@ namespace tercet::whole::gateway_crash_search_test {
 namespace {
 
 using gateway::CrashSearch;
+using resp::link::KnownGateways;
+using resp::link::Presence;
 using resp::link::Reach;
 using resp::link::Sighting;
 using enum CrashSearch::Verdict;
@@ -45,12 +47,12 @@ TEST_F(GatewayCrashSearch, AGatewayThatWasJustHeardMustStillAnswerTheRollCall) {
   EXPECT_EQ(AtOnce(), kNoCrash);
 }
 
-TEST_F(GatewayCrashSearch, TheLatestWordOfAGatewayCounts) {
-  Answer(1, {{.gateway = 7, .age_ms = 5000, .stopped = true}});
-  Answer(2, {{.gateway = 7, .age_ms = Sighting::kLongAgo}});
-  EXPECT_EQ(AtOnce(), kNoCrash);
-  Answer(2, {{.gateway = 7, .age_ms = 4000}});
+TEST_F(GatewayCrashSearch, OneNodesWordOfAStopIsEnough) {
+  Answer(1, {{.gateway = 7, .stopped = true}, {.gateway = 8}});
+  Answer(2, {{.gateway = 7}});
   EXPECT_EQ(InTheEnd(), kCrash);
+  Answer(2, {{.gateway = 7}, {.gateway = 8, .stopped = true}});
+  EXPECT_EQ(AtOnce(), kNoCrash);
 }
 
 TEST_F(GatewayCrashSearch, OldNodesProveNothing) {
@@ -69,45 +71,73 @@ TEST(GatewayReach, OverlapsOnlyWhereAClientCouldGoOn) {
     return reach;
   };
   EXPECT_TRUE(pod.Overlaps(pod) && pod.Overlaps(open) && open.Overlaps(pod));
-  EXPECT_FALSE(pod.Overlaps(moved(pod, 1)) || pod.Overlaps(moved(open, 1)) || pod.Overlaps(socket));
+  EXPECT_FALSE(pod.Overlaps(moved(pod, 1)) || pod.Overlaps(moved(open, 1)) || pod.Overlaps(moved(socket, 1)));
+  EXPECT_TRUE(pod.Overlaps(socket) && !pod.HasPortOf(socket) && pod.HasPortOf(open));
   EXPECT_TRUE(open.Overlaps(moved(open, 2)));
   EXPECT_TRUE(socket.Overlaps(moved(socket, 1)));
   EXPECT_FALSE(socket.Overlaps(moved(socket, 2)));
 }
 
-class GatewayWithANewFolder : public GatewayScript {
+class GatewayAtItsStart : public GatewayScript {
  protected:
-  GatewayWithANewFolder() {
-    gateway.shared().presence = {.gateway = 1, .reach = {.open = true}};
+  static constexpr uint64_t kFirstRun = 10;
+  static constexpr uint64_t kFirstFolder = 1;
+
+  GatewayAtItsStart() {
+    gateway.shared().presence = {.gateway = kFirstRun, .reach = {.open = true}, .folder = kFirstFolder};
     EXPECT_EQ(app.Call({"SET", "k", "1"}), "OK");
   }
 
-  // It starts on another host, and stops cleanly.
-  CrashSearch::Verdict StartAnother(Duration wait) {
+  // It starts on another host, and stops cleanly. Only if it `fences` has it served before that.
+  CrashSearch::Verdict StartAnother(Duration wait, bool fences = false, Presence presence = {}) {
     GatewayHost next(cluster);
-    next.shared().presence = {.gateway = ++started_, .reach = {.open = true}};
+    presence.gateway = ++started_;
+    presence.reach.open = true;
+    if (presence.folder == 0) presence.folder = started_;
+    next.shared().presence = presence;
     next.shared().crash_undecided = true;
     PlainClient client(cluster, next);
     client.Send({"INCR", "k"});
     world.RunFor(wait);
     EXPECT_EQ(PlainClient(cluster, next).Call({"GET", "k"}), "1");
     const CrashSearch::Verdict verdict = next.shared().crash_search.Judge(next.runtime().Now());
+    if (fences) {
+      next.shared().fences->refuse_writes_until = next.runtime().Now() + 10s;
+      next.shared().crash_undecided = false;
+      world.RunFor(20s);
+    }
     next.shared().stopped_cleanly = true;
-    world.RunFor(2s);
+    world.RunFor(10s);
     return verdict;
   }
 
-  uint64_t started_ = 1;
+  uint64_t started_ = kFirstRun;
 };
 
-TEST_F(GatewayWithANewFolder, WaitsOnlyAMomentForOneThatLives) { EXPECT_EQ(StartAnother(500ms), kNoCrash); }
+TEST_F(GatewayAtItsStart, WaitsOnlyAMomentForOneThatLives) { EXPECT_EQ(StartAnother(500ms), kNoCrash); }
 
-TEST_F(GatewayWithANewFolder, FindsOneThatDiedRightAfterItsFirstWriteUntilThatIsLongAgo) {
+TEST_F(GatewayAtItsStart, FindsACrashThatNobodyHasFencedHoweverOldItIs) {
   gateway.host().CutPower();
   EXPECT_EQ(StartAnother(4s), kCrash);
-  world.RunFor(resp::link::KnownGateways::kKeptFor - 1min);
+  world.RunFor(KnownGateways::kKeptFor + 1min);
+  EXPECT_EQ(StartAnother(4s, /*fences=*/true), kCrash);
+  EXPECT_EQ(StartAnother(500ms), kNoCrash);
+}
+
+TEST_F(GatewayAtItsStart, TakesAStrangersFenceForEnoughOnlyOnceTheCrashIsLongAgo) {
+  gateway.host().CutPower();
+  EXPECT_EQ(StartAnother(4s, /*fences=*/true), kCrash);
+  world.RunFor(KnownGateways::kKeptFor - 1min);
   EXPECT_EQ(StartAnother(4s), kCrash);
   world.RunFor(1min);
+  EXPECT_EQ(StartAnother(500ms), kNoCrash);
+}
+
+TEST_F(GatewayAtItsStart, WithAUsedFolderFindsOnlyTheRunsThatThisHasForgotten) {
+  gateway.host().CutPower();
+  EXPECT_EQ(StartAnother(500ms, /*fences=*/false, {.folder = kFirstFolder, .follows = kFirstRun}), kNoCrash);
+  EXPECT_EQ(StartAnother(500ms, /*fences=*/true, {.follows = kFirstRun - 1}), kNoCrash);
+  EXPECT_EQ(StartAnother(4s, /*fences=*/true, {.folder = kFirstFolder, .follows = kFirstRun - 1}), kCrash);
   EXPECT_EQ(StartAnother(500ms), kNoCrash);
 }
 

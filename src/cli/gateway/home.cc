@@ -27,7 +27,8 @@ constexpr std::string_view kMarkerPrefix = "running-";
 constexpr const char* kFencedMarker = "running-fenced";
 constexpr const char* kPidFile = "/pid";
 constexpr const char* kIdFile = "/id";
-constexpr const char* kUnprovenFile = "/unproven";
+constexpr const char* kRunFile = "/run";
+constexpr const char* kUnprovenFile = "/unproven";  // It has the last run that was proven, if any.
 // Nobody holds it, so it shows a crash.
 constexpr const char* kLostMarker = "running-elsewhere";
 constexpr std::string_view kNamespaceWord = "-in-";
@@ -90,6 +91,20 @@ Result<> Home::Identify(uint64_t random) {
   const std::string draft = file + ".new";  // ReplaceFile fills this one.
   if (auto made = ReplaceFile(draft, ""); !made) return made;
   return ReplaceFile(file, posix::BirthOf(draft) + std::to_string(id_));
+}
+
+// Release 0.5.0 names no run, and the nodes know none of its own.
+Result<> Home::BeginRun(bool reloads, uint64_t stamp) {
+  const auto number_in = [this](const char* file) {
+    return ParseDecimal<uint64_t>(ReadWholeFile(path_ + file).value_or(""));
+  };
+  const std::optional<uint64_t> last = number_in(kRunFile);
+  if (!reloads && !unproven()) {
+    if (auto marked = ReplaceFile(path_ + kUnprovenFile, std::to_string(last.value_or(stamp))); !marked) return marked;
+  }
+  follows_ = unproven() ? number_in(kUnprovenFile).value_or(0) : last.value_or(stamp);
+  run_ = reloads && last ? *last : std::max(stamp, last.value_or(0) + 1);
+  return run_ == last ? Result<>() : ReplaceFile(path_ + kRunFile, std::to_string(run_));
 }
 
 bool Home::unproven() const { return access((path_ + kUnprovenFile).c_str(), F_OK) == 0; }

@@ -15,8 +15,8 @@ namespace tercet::cli {
 // the socket of its HangUpBoard.
 //
 // A process keeps its marker locked, and removes it once it has answered everything. So a marker that nobody has locked
-// shows a crash, whether before this process began or while it runs. A new or copied folder shows nothing, and is
-// marked as unproven until the nodes have been asked.
+// shows a crash, whether before this process began or while it runs. But the folder may be new, or have gone back in
+// time. So each start marks it as unproven until the nodes have been asked.
 class Home {
  public:
   // Creates the folder if need be. Only one process starts at a time: this fails if another has yet to call Settle.
@@ -32,8 +32,12 @@ class Home {
   // Whether a marker there shows a crash.
   static bool ShowsCrash(const std::string& path);
 
-  // It stands for the gateway at the nodes.
+  // Call it once, before Settle. A reload goes on with its predecessor's run. `stamp` is about the time, in ns.
+  Result<> BeginRun(bool reloads, uint64_t stamp);
+  // These three are as in resp::link::Presence.
   uint64_t id() const { return id_; }
+  uint64_t run() const { return run_; }
+  uint64_t follows() const { return follows_; }
   bool unproven() const;
   // Ends that. A crash is then one like those of TakeCrash.
   void Prove(bool crashed);
@@ -86,6 +90,8 @@ class Home {
 
   std::string path_;
   uint64_t id_ = 0;
+  uint64_t run_ = 0;
+  uint64_t follows_ = 0;
   posix::Fd folder_;  // Locked until Settle.
   Marker own_;
   std::string note_;

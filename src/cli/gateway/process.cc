@@ -77,7 +77,8 @@ class Process {
     if (inheritance_.predecessor) shared_->connections_received = inheritance_.offered.last_client_id + kIdGap;
     shared_->cluster_id = inheritance_.offered.cluster_id;
     shared_->usage = Usage;
-    shared_->presence = {.gateway = home_.id(), .reach = ReachOf(options)};
+    shared_->presence = {
+        .gateway = home_.run(), .reach = ReachOf(options), .folder = home_.id(), .follows = home_.follows()};
     shared_->crash_undecided = home_.unproven();
     shared_->sibling_crashed = [this](Instant now) { return crash_watch_.Mourns(now); };
   }
@@ -225,10 +226,11 @@ class Process {
     using enum gateway::CrashSearch::Verdict;
     const gateway::CrashSearch::Verdict verdict = shared_->crash_search.Judge(runtime_.Now());
     if (verdict == kPending) return;
+    const bool unknown = verdict == kUnknown && home_.follows() == 0;
     if (verdict == kCrash)
-      FenceCrash("its folder is new, and a gateway that may have had its clients has vanished", true);
-    if (verdict == kUnknown) FenceCrash("its folder is new, and the nodes are too old to rule out a crash", true);
-    home_.Prove(verdict != kNoCrash);
+      FenceCrash("its folder does not tell how a gateway ended that may have had its clients", true);
+    if (unknown) FenceCrash("its folder is new, and the nodes are too old to rule out a crash", true);
+    home_.Prove(verdict == kCrash || unknown);
     shared_->crash_undecided = false;
   }
 
@@ -254,8 +256,6 @@ class Process {
 
   void TellSiblings(bool leaves) {
     siblings_told_ = runtime_.Now();
-    const bool hands_over = suitor_ || (replaced_at_ && siblings_told_ - *replaced_at_ <= kHurryAfter);
-    const Siblings::Standing standing{.leaves = leaves, .hands_over = hands_over && !options_.gateway.tls};
     std::set<gateway::Sender> senders;
     Instant awake = siblings_told_;
     bool partial = false;
@@ -264,9 +264,13 @@ class Process {
       senders.insert(seat.census.health.senders.begin(), seat.census.health.senders.end());
       awake = std::min(awake, seat.awake);
     }
-    siblings_.Exchange(
-        {.awake_ns = awake.time_since_epoch().count(), .senders = {senders.begin(), senders.end()}, .partial = partial},
-        standing, siblings_told_);
+    // A lane has admitted all that it was given before it answers the next census.
+    if (predecessor_ && predecessor_->ended()) last_arrival_ = std::min(last_arrival_, siblings_told_);
+    siblings_.Exchange({.awake_ns = awake.time_since_epoch().count(),
+                        .senders = {senders.begin(), senders.end()},
+                        .partial = partial,
+                        .gives = suitor_ || successor_},
+                       {.leaves = leaves, .receives = predecessor_ && awake <= last_arrival_}, siblings_told_);
   }
 
   // One that comes while another's fate is open is hung up on, and asks again.
@@ -283,7 +287,6 @@ class Process {
   void Retire() {
     runtime_.Log(Severity::kInfo, "another process takes over");
     phase_ = Phase::kReplaced;
-    replaced_at_ = runtime_.Now();
     successor_ = std::move(suitor_);
     ++moves_;
     CloseDoors();
@@ -455,7 +458,7 @@ class Process {
   Phase phase_ = Phase::kStarting;
   bool delays_stop_ = false;
   std::optional<Instant> stop_began_;
-  std::optional<Instant> replaced_at_;
+  Instant last_arrival_ = Instant::max();  // The predecessor had handed over all its connections by then.
   Duration crash_found_at_{};
   Siblings siblings_{home_, *shared_};
   Instant siblings_told_;
@@ -493,6 +496,8 @@ Result<> RunGatewayProcess(const GatewayProcessOptions& options, Task serving) {
   if (!home) return Fail(home.error());
   auto inheritance = Inheritance::Gather(*home, options.listen, options.socket_path);
   if (!inheritance) return Fail(inheritance.error());
+  const uint64_t stamp = (*runtime)->WallClock() / 1ns + (*runtime)->Random() % 1'000'000;
+  if (auto begun = home->BeginRun(inheritance->predecessor.has_value(), stamp); !begun) return begun;
   if (options.socket_mode && chmod(options.socket_path.c_str(), *options.socket_mode) != 0)
     return posix::SystemFailure("can't set the mode of", options.socket_path);
   auto crash_watch = CrashWatch::Open(home->path() + "/vigil", kRefuseAfterCrash);

@@ -1,5 +1,6 @@
 #include "cli/gateway/siblings.h"
 
+#include <algorithm>
 #include <set>
 
 #include "base/codec.h"
@@ -13,7 +14,7 @@ constexpr size_t kMostDoubts = 128;           // Half of the places that the fen
 }  // namespace
 
 void Siblings::Exchange(SiblingNote own, Standing standing, Instant now) {
-  const bool company = standing.leaves || !home_.alone();
+  const bool company = standing.leaves || standing.receives || !home_.alone();
   if (!company && !had_company_) return;
   resp::ClientRegistry& roster = shared_.activity.roster;
   if (!std::exchange(had_company_, true)) {
@@ -42,11 +43,14 @@ void Siblings::Exchange(SiblingNote own, Standing standing, Instant now) {
     as_of = std::min(as_of, Instant(Duration(note.listed_ns)));
   }
   Doubt(notes, now);
-  const bool lists = had_company_ && !standing.hands_over;
-  own_.roster = roster.Exchange(std::move(rosters), lists);
-  own_.listed_ns = lists ? now.time_since_epoch().count() : 0;
-  // A connection that leaves after the other process has made its list is in neither roster.
-  roster.known_as_of.Set(standing.hands_over ? Instant() : as_of);
+  // Once the predecessor has gone, no roster has the connections that are still on their way.
+  if (standing.receives && std::ranges::none_of(notes, &SiblingNote::gives)) {
+    as_of = Instant();
+  } else {
+    own_.roster = roster.Exchange(std::move(rosters), had_company_);
+    own_.listed_ns = had_company_ ? now.time_since_epoch().count() : 0;
+  }
+  roster.known_as_of.Set(as_of);
   home_.WriteNote(Encode(own_));
 }
 

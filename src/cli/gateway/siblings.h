@@ -18,8 +18,8 @@ class Siblings {
   ~Siblings() { Withdraw(doubts_); }
 
   struct Standing {
-    bool leaves = false;      // So another process may begin to serve at any moment.
-    bool hands_over = false;  // Its connections are on their way to that one, so no list of them would hold.
+    bool leaves = false;    // So another process may begin to serve at any moment.
+    bool receives = false;  // Connections of its predecessor may still be on their way.
   };
   // Call it several times a second. It completes the note.
   void Exchange(SiblingNote own, Standing standing, Instant now);

@@ -42,6 +42,7 @@ struct SiblingNote {
   int64_t listed_ns = 0;  // The roster has every connection that was open then.
   uint64_t process = 0;   // As in Shared::id.
   bool partial = false;   // It may have senders that are not listed.
+  bool gives = false;     // It has a successor, and the roster has the connections that are on their way there.
 };
 
 }  // namespace tercet::cli

@@ -1,11 +1,25 @@
 #include "control/admin/time_confirmer.h"
 
+#include <algorithm>
+#include <ranges>
+
 #include "cluster/features.h"
 
 namespace tercet::control {
 namespace {
 
 constexpr Duration kOrdinarySave = 3s;
+
+// Without eras, readers of the archive find a step back only in the log of a shard that has served through it.
+bool MayMixSeconds(const StatusInput& input) {
+  if (!input.archive || features::kEras.In(input.version)) return false;
+  const auto goes_back = [&input](const auto& each) {
+    return each.second.report.doubted_leap_ms < 0 && !input.detector.SeemsDown(each.first);
+  };
+  const auto serves = [&input](ShardId shard) { return input.shards.Serves(shard); };
+  return std::ranges::any_of(input.roster.nodes(), goes_back) &&
+         !std::ranges::all_of(std::views::iota(ShardId{0}, input.shard_count), serves);
+}
 
 }  // namespace
 
@@ -50,6 +64,11 @@ bool TimeConfirmer::ClocksAreBelieved(const StatusInput& status_input) {
 
 Result<AdminReply> TimeConfirmer::Handle(const ConfirmTime& /*request*/) {
   const StatusInput status_input = context_.look();
+  if (MayMixSeconds(status_input)) {
+    return Fail(Code::kInvalid,
+                "the clocks have gone back while some shards are down, so the archive would mix two times; start those "
+                "shards first, run `tercet upgrade`, or stop the archive");
+  }
   bool finished = heard_nodes_;
   for (const auto& [id, node] : status_input.roster.nodes()) {
     if ((node.report.doubted_leap_ms == 0 && !node.report.lacks_time) || status_input.detector.SeemsDown(id)) continue;

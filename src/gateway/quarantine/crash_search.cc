@@ -15,22 +15,15 @@ void CrashSearch::OnAnswer(NodeId node, const resp::link::Sightings* sightings, 
   if (!first_answer_) first_answer_ = now;
   if (sightings == nullptr) return;
   informed_ = true;
-  for (const resp::link::Sighting& sighting : sightings->gateways) {
-    Other& other = others_[sighting.gateway];
-    other.lives |= sighting.lives;
-    const Instant heard = now - sighting.age_ms * 1ms;
-    if (heard < other.heard) continue;
-    other.heard = heard;
-    other.stopped = sighting.stopped;
-  }
+  for (const resp::link::Sighting& sighting : sightings->gateways)
+    accounted_for_[sighting.gateway] |= sighting.lives || sighting.stopped;
 }
 
 CrashSearch::Verdict CrashSearch::Judge(Instant now) const {
   const std::lock_guard lock(mutex_);
   if (!first_answer_) return Verdict::kPending;
   const bool all_answered = !expected_.empty() && std::ranges::includes(answered_, expected_);
-  const bool missing =
-      std::ranges::any_of(others_, [](const auto& each) { return !each.second.stopped && !each.second.lives; });
+  const bool missing = std::ranges::any_of(accounted_for_, [](const auto& each) { return !each.second; });
   if ((missing || !all_answered) && now - *first_answer_ < kPatience) return Verdict::kPending;
   if (!informed_) return Verdict::kUnknown;
   return missing ? Verdict::kCrash : Verdict::kNoCrash;

@@ -11,11 +11,11 @@
 
 namespace tercet::gateway {
 
-// A new folder proves nothing: the gateway before this one may have crashed, and its folder been lost. So the nodes are
-// asked. Each link tells its node of the gateway before it carries a request, and every few seconds from then on.
+// A folder can't prove that no crash came before a start: it may be new, or have gone back in time. So every start asks
+// the nodes. Each link tells its node of the gateway before it carries a request, and every few seconds from then on.
 //
-// The rule: a start with a new folder follows a crash, unless every gateway that a node knows, and whose reach overlaps
-// this one's, has either stopped cleanly or is still alive. Names, folders and addresses play no part.
+// The rule: a start follows a crash, unless every run that it may follow has stopped cleanly, is still alive, or has
+// been fenced. Presence::MayFollow says which those are, and KnownGateways when a crash has been fenced.
 //
 // Any thread may use it.
 class CrashSearch {
@@ -27,7 +27,7 @@ class CrashSearch {
     kPending,
     kNoCrash,
     kCrash,
-    kUnknown,  // The nodes are of a release that knows no gateways. It counts as a crash.
+    kUnknown,  // The nodes are of a release that knows no gateways. Only the folder can tell.
   };
 
   // Those that the slot table calls up.
@@ -37,18 +37,12 @@ class CrashSearch {
   Verdict Judge(Instant now) const;
 
  private:
-  struct Other {
-    Instant heard = Instant::min();  // By any node.
-    bool stopped = false;            // As of then.
-    bool lives = false;
-  };
-
   mutable std::mutex mutex_;
   std::set<NodeId> expected_;
   std::set<NodeId> answered_;
   std::optional<Instant> first_answer_;
-  bool informed_ = false;  // A node was able to tell.
-  std::map<uint64_t, Other> others_;
+  bool informed_ = false;                   // A node was able to tell.
+  std::map<uint64_t, bool> accounted_for_;  // By run: some node knows that it lives, or has stopped.
 };
 
 }  // namespace tercet::gateway

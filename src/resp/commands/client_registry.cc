@@ -22,17 +22,16 @@ std::string AsField(std::string_view text) {
 // A process that took nothing over counts its ids anew.
 std::string KeyOf(const Card::Face& face) { return fmt::format("{} {}", face.id, face.address); }
 
+RosterNote::Sketch SketchOf(const Card& card) { return {card.face(), card.age_seconds(), card.LineWithCounts()}; }
+
 }  // namespace
 
-void ClientRegistry::ForEach(absl::FunctionRef<void(Card&)> visit) {
+void ClientRegistry::ForEach(absl::FunctionRef<void(Card&)> visit,
+                             absl::FunctionRef<bool(const RosterNote::Sketch&)> kills) {
   const std::lock_guard lock(mutex_);
   for (const auto& [id, card] : cards_) {
     if (!card->killed()) visit(*card);
   }
-}
-
-void ClientRegistry::ForEachElsewhere(absl::FunctionRef<bool(const RosterNote::Sketch&)> kills) {
-  const std::lock_guard lock(mutex_);
   for (const auto& [key, sketch] : elsewhere_) {
     if (!to_kill_.contains(key) && kills(sketch)) to_kill_.insert(key);
   }
@@ -46,23 +45,32 @@ size_t ClientRegistry::pending_kills() {
 RosterNote ClientRegistry::Exchange(std::vector<RosterNote> others, bool shows_connections) {
   const std::lock_guard lock(mutex_);
   RosterNote own;
-  if (others.empty() && elsewhere_.empty() && !shows_connections) return own;
+  if (others.empty()) {
+    departed_.clear();
+    arrived_.clear();
+    if (elsewhere_.empty() && !shows_connections) return own;
+  }
   elsewhere_.clear();
   std::set<std::string> doomed = to_kill_;  // One may have moved here since.
   for (RosterNote& note : others) {
     doomed.insert(note.to_kill.begin(), note.to_kill.end());
+    for (const std::string& key : note.arrived) departed_.erase(key);
     for (RosterNote::Sketch& sketch : note.connections) {
       std::string key = KeyOf(sketch.face);
-      elsewhere_.emplace(std::move(key), std::move(sketch));
+      if (!arrived_.contains(key)) elsewhere_.emplace(std::move(key), std::move(sketch));
     }
   }
-  for (const auto& [id, card] : cards_) {
-    const Card::Face face = card->face();
-    elsewhere_.erase(KeyOf(face));
-    if (doomed.contains(KeyOf(face))) card->Kill();
-    if (shows_connections && !card->killed())
-      own.connections.push_back({face, card->age_seconds(), card->LineWithCounts()});
+  for (const auto& [key, sketch] : departed_) {
+    elsewhere_.emplace(key, sketch);
+    own.connections.push_back(sketch);
   }
+  for (const auto& [id, card] : cards_) {
+    const std::string key = KeyOf(card->face());
+    elsewhere_.erase(key);
+    if (doomed.contains(key)) card->Kill();
+    if (shows_connections && !card->killed()) own.connections.push_back(SketchOf(*card));
+  }
+  own.arrived.assign(arrived_.begin(), arrived_.end());
   std::erase_if(to_kill_, [this](const std::string& key) { return !elsewhere_.contains(key); });
   own.to_kill.assign(to_kill_.begin(), to_kill_.end());
   return own;
@@ -83,8 +91,28 @@ void Card::Enrol(ClientRegistry& roster, const Client& client, const Address& lo
 
 void Card::Inherit(std::optional<std::string> user, Duration age) {
   age_.Set(static_cast<uint64_t>(age / 1s));
-  const std::lock_guard lock(mutex_);
-  if (user) face_.user = std::move(*user);
+  if (user) {
+    const std::lock_guard lock(mutex_);
+    face_.user = std::move(*user);
+  }
+  const std::string key = KeyOf(face());
+  const std::lock_guard lock(roster_->mutex_);
+  roster_->elsewhere_.erase(key);
+  if (roster_->departed_.erase(key) == 0) roster_->arrived_.insert(key);
+  if (roster_->to_kill_.contains(key)) Kill();
+}
+
+bool Card::Depart() {
+  const RosterNote::Sketch sketch = SketchOf(*this);
+  const std::string key = KeyOf(sketch.face);
+  ClientRegistry& roster = *roster_;
+  const std::lock_guard lock(roster.mutex_);
+  if (killed()) return false;
+  roster.arrived_.erase(key);
+  roster.elsewhere_[key] = roster.departed_[key] = sketch;
+  roster.cards_.erase(place_);
+  roster_ = nullptr;
+  return true;
 }
 
 void Card::Withdraw() {

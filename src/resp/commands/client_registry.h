@@ -56,6 +56,8 @@ class Card {
   void Enrol(ClientRegistry& roster, const Client& client, const Address& local);
   // From the process that had the connection before.
   void Inherit(std::optional<std::string> user, Duration age);
+  // Withdraws it for a hand-over. It stays listed until it has arrived. False if it is killed, and so must not go.
+  [[nodiscard]] bool Depart();
   void Withdraw();
   // The client has logged in, or has said something of itself.
   void Show(const Client& client);
@@ -115,15 +117,17 @@ struct RosterNote {
 
   std::vector<Sketch> connections;
   std::vector<std::string> to_kill;  // The id and the address of each.
+  std::vector<std::string> arrived;  // Likewise, of those that were handed over to this process.
 };
 
 // The open connections of a process, for CLIENT LIST and CLIENT KILL. Any thread may use it.
+//
+// A connection is always in some process's roster: one that is handed over stays in the old until the new has it.
 class ClientRegistry {
  public:
-  // In the order of their ids. No connection opens or closes meanwhile.
-  void ForEach(absl::FunctionRef<void(Card&)> visit);
-  // Those of the other processes. `kills` says whether one is to be killed.
-  void ForEachElsewhere(absl::FunctionRef<bool(const RosterNote::Sketch&)> kills);
+  // Visits its own in the order of their ids, and then asks of each of the other processes' whether it is to be killed.
+  // No connection opens, closes or moves meanwhile.
+  void ForEach(absl::FunctionRef<void(Card&)> visit, absl::FunctionRef<bool(const RosterNote::Sketch&)> kills);
   // How many of those are to be killed, and still open.
   size_t pending_kills();
   // Those are known as they were at this time or later. It is the end of time while there can be none.
@@ -137,6 +141,8 @@ class ClientRegistry {
   std::mutex mutex_;
   Cards cards_;
   std::map<std::string, RosterNote::Sketch> elsewhere_;  // Keys are as in `to_kill`.
+  std::map<std::string, RosterNote::Sketch> departed_;   // They have yet to arrive.
+  std::set<std::string> arrived_;
   std::set<std::string> to_kill_;
 };
 

@@ -77,10 +77,10 @@ void ListClients(const Request& request, Reply& reply) {
   const Parse<Filter> filter = ParseFilter(request.args.subspan(2), {});
   if (!filter) return reply.Error(filter.error().reply);
   std::string lines;
-  request.host.activity().roster.ForEach([&](const Card& card) {
+  const auto own = [&](const Card& card) {
     if (filter->Passes(card, request.client)) lines += card.LineWithCounts() + '\n';
-  });
-  request.host.activity().roster.ForEachElsewhere([&](const RosterNote::Sketch& sketch) {
+  };
+  request.host.activity().roster.ForEach(own, [&](const RosterNote::Sketch& sketch) {
     if (filter->Passes(sketch.face, sketch.age_seconds)) lines += sketch.line + '\n';
     return false;
   });
@@ -97,7 +97,7 @@ void KillClients(const Request& request, Reply& reply) {
   if (!filter) return reply.Error(filter.error().reply);
   int64_t killed = 0;
   bool met_link = false;
-  request.host.activity().roster.ForEach([&](Card& card) {
+  const auto own = [&](Card& card) {
     if (!filter->Passes(card, request.client)) return;
     if (card.face().link) {
       met_link = true;
@@ -105,8 +105,8 @@ void KillClients(const Request& request, Reply& reply) {
     }
     card.Kill();
     ++killed;
-  });
-  request.host.activity().roster.ForEachElsewhere([&](const RosterNote::Sketch& sketch) {
+  };
+  request.host.activity().roster.ForEach(own, [&](const RosterNote::Sketch& sketch) {
     const bool kills = filter->Passes(sketch.face, sketch.age_seconds);
     killed += kills ? 1 : 0;
     return kills;

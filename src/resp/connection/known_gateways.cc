@@ -23,17 +23,35 @@ KnownGateways::Saved KnownGateways::Read(Disk& disk) {
 
 void KnownGateways::Note(const Presence& presence, uint64_t roll_call_heard) {
   if (presence.reach.host.size() > kLongestHost) return;
-  if (entries_.size() >= kMost && !entries_.contains(presence.gateway)) {
-    entries_.erase(std::ranges::min_element(entries_, {}, [this](const auto& each) {
-      return std::pair(!each.second.presence.stopped, LastHeard(each.second));
-    }));
-  }
+  if (!entries_.contains(presence.gateway)) MakeRoom();
   Entry& entry = entries_[presence.gateway];
-  changed_ |= !entry.heard || entry.presence != presence;
-  entry.presence = presence;
   entry.heard = runtime_.Now();
   entry.answered = std::max(entry.answered, roll_call_heard);
+  entry.fenced = false;
+  // Hails on other links may be older than the last word.
+  if (!entry.presence.stopped && entry.presence != presence) {
+    entry.presence = presence;
+    changed_ = true;
+    if (presence.cleared) Settle(entry);
+  }
   SyncFile();
+}
+
+void KnownGateways::MakeRoom() {
+  const auto stopped = [](const auto& each) { return each.second.presence.stopped; };
+  const bool many_stopped = static_cast<size_t>(std::ranges::count_if(entries_, stopped)) >= kMostStopped;
+  if (!many_stopped && entries_.size() < kMost) return;
+  entries_.erase(std::ranges::min_element(
+      entries_, {}, [&](const auto& each) { return std::pair(many_stopped && !stopped(each), each.second.heard); }));
+}
+
+void KnownGateways::Settle(const Entry& heir) {
+  for (auto& [gateway, entry] : entries_)
+    entry.fenced |= heir.presence.MayFollow(entry.presence) && entry.answered < heir.called;
+  std::erase_if(entries_, [&heir](const auto& each) {
+    const Presence& other = each.second.presence;
+    return !other.stopped && other.gateway < heir.presence.gateway && heir.presence.StandsInFor(other);
+  });
 }
 
 std::optional<Sightings> KnownGateways::Ask(const Presence& asker) {
@@ -42,21 +60,20 @@ std::optional<Sightings> KnownGateways::Ask(const Presence& asker) {
   uint64_t& called = own->second.called;
   Sightings sightings;
   for (const auto& [gateway, entry] : entries_) {
-    if (gateway == asker.gateway || !entry.presence.reach.Overlaps(asker.reach)) continue;
-    if (called == 0) called = ++roll_call_;
-    sightings.gateways.push_back(
-        {.gateway = gateway,
-         .age_ms = entry.heard ? static_cast<uint32_t>((runtime_.Now() - *entry.heard) / 1ms) : Sighting::kLongAgo,
-         .stopped = entry.presence.stopped,
-         .lives = entry.answered >= called});
+    if (gateway == asker.gateway || !asker.MayFollow(entry.presence)) continue;
+    const bool stopped = entry.presence.stopped;
+    if (called == 0 && !stopped) called = ++roll_call_;
+    sightings.gateways.push_back({gateway, stopped, !stopped && entry.answered >= called});
   }
   return sightings;
 }
 
 void KnownGateways::Tick() {
   if (entries_.empty()) return;
-  const Instant now = runtime_.Now();
-  changed_ |= std::erase_if(entries_, [&](const auto& each) { return now - LastHeard(each.second) >= kKeptFor; }) > 0;
+  const auto lapsed = [now = runtime_.Now()](const auto& each) {
+    return each.second.fenced && !each.second.presence.stopped && now - each.second.heard >= kKeptFor;
+  };
+  changed_ |= std::erase_if(entries_, lapsed) > 0;
   SyncFile();
 }
 
@@ -66,16 +83,17 @@ void KnownGateways::SyncFile() {
     file_ = FileState::kReading;
     const auto read = [&disk = runtime_.disk()] { return Read(disk); };
     runtime_.Compute(Pool::kRead, read, life_.Bind([this](const Saved& saved) {
-      for (const Presence& presence : saved.running) entries_.try_emplace(presence.gateway, Entry{presence});
+      for (const auto* runs : {&saved.running, &saved.stopped}) {
+        for (const Presence& run : *runs) entries_.try_emplace(run.gateway, Entry{run, runtime_.Now()});
+      }
       file_ = FileState::kIdle;
       Tick();
     }));
   } else if (file_ == FileState::kIdle && std::exchange(changed_, false)) {
     file_ = FileState::kWriting;
     Saved saved;
-    for (const auto& [gateway, entry] : entries_) {
-      if (!entry.presence.stopped) saved.running.push_back(entry.presence);
-    }
+    for (const auto& [gateway, entry] : entries_)
+      (entry.presence.stopped ? saved.stopped : saved.running).push_back(entry.presence);
     const auto write = [&disk = runtime_.disk(), bytes = Encode(saved)] {
       return WriteSmallFile(disk, kGatewaysFolder, kGatewaysFile, kGatewaysVersion, bytes).has_value();
     };

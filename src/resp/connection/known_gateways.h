@@ -9,16 +9,22 @@
 
 namespace tercet::resp::link {
 
-// The gateways that have had a link to this node lately. Those that have not stopped are also kept on disk, since a
-// gateway's crash and its nodes' restart may have one cause. Nothing waits for that file, and it may be lost.
+// The runs of gateways that have had a link to this node. They are also kept on disk, since a gateway's crash and its
+// nodes' restart may have one cause. Nothing waits for that file, and it may be lost.
+//
+// A run that ends without a word is kept until its clients have met a quarantine, however long that takes.
 class KnownGateways {
  public:
+  // A gateway that only may have got those clients does not settle it at once, since their own may yet come back.
   // Kubernetes waits up to five minutes before it starts a container again.
   static constexpr Duration kKeptFor = 15min;
   static constexpr size_t kMost = 8192;
+  // These answer for the nodes that had no link when they stopped.
+  static constexpr size_t kMostStopped = 1024;
 
   struct Saved {
     std::vector<Presence> running;
+    std::vector<Presence> stopped;
   };
 
   // From a node's data folder. Empty if that fails.
@@ -40,16 +46,18 @@ class KnownGateways {
 
   struct Entry {
     Presence presence;
-    std::optional<Instant> heard;  // None if that was before this process.
-    uint64_t answered = 0;         // These two are roll calls.
+    Instant heard;          // Or when this process read it.
+    uint64_t answered = 0;  // These two are roll calls.
     uint64_t called = 0;
+    bool fenced = false;  // By a gateway that may have got its clients.
   };
 
-  Instant LastHeard(const Entry& entry) const { return entry.heard.value_or(started_); }
+  void MakeRoom();
+  // `heir` has cleared the runs that it follows.
+  void Settle(const Entry& heir);
   void SyncFile();
 
   Runtime& runtime_;
-  const Instant started_ = runtime_.Now();
   std::map<uint64_t, Entry> entries_;
   uint64_t roll_call_ = 0;
   FileState file_ = FileState::kUnread;

@@ -1,7 +1,7 @@
 #pragma once
 
-// What a gateway tells the nodes of itself, so that one which starts with a new folder can learn whether it follows a
-// crash. gateway/quarantine/crash_search.h has the rule.
+// What a gateway tells the nodes of itself, so that one which starts can learn of a crash that its folder does not
+// show. gateway/quarantine/crash_search.h has the rule.
 
 #include <cstdint>
 #include <string>
@@ -14,9 +14,11 @@ struct Reach {
   // Whether a client of one might go on at the other, and take it for the same server.
   bool Overlaps(const Reach& other) const {
     if (open && other.open) return true;
-    if (kernel != other.kernel) return false;
-    const bool same_port = port != 0 && port == other.port && (open || other.open || host == other.host);
-    return (has_socket && other.has_socket) || (network == other.network && same_port);
+    return kernel == other.kernel && (network == other.network || (has_socket && other.has_socket));
+  }
+  bool HasPortOf(const Reach& other) const {
+    return kernel == other.kernel && network == other.network && port != 0 && port == other.port &&
+           (open || other.open || host == other.host);
   }
 
   friend bool operator==(const Reach&, const Reach&) = default;
@@ -29,20 +31,28 @@ struct Reach {
   bool has_socket = false;  // A Unix socket, which mounts can show at any path.
 };
 
+// One run of a gateway: from a start, through any reloads, to its end.
 struct Presence {
+  // Whether it is sure to get the other's clients.
+  bool StandsInFor(const Presence& other) const { return folder == other.folder || reach.HasPortOf(other.reach); }
+  // Whether it may get them, and its folder can't tell how the other has ended.
+  bool MayFollow(const Presence& other) const {
+    return follows == 0 ? reach.Overlaps(other.reach) : StandsInFor(other) && other.gateway > follows;
+  }
+
   friend bool operator==(const Presence&, const Presence&) = default;
 
-  uint64_t gateway = 0;  // Random, and kept in its folder.
+  uint64_t gateway = 0;  // About the time of its start, in ns. It rises with each run of a folder.
   Reach reach;
   bool stopped = false;  // In order, and no client has anything to repeat or to go on with.
+  uint64_t folder = 0;   // Random. A copy gets another.
+  uint64_t follows = 0;  // Its folder knows of all runs up to this one. Zero if the folder is new.
+  bool cleared = false;  // Its search has ended, and so has the quarantine for any crash that it found.
 };
 
-// What a node knows of another gateway, whose reach overlaps that of the one that asks.
+// What a node knows of a run that the asker may follow.
 struct Sighting {
-  static constexpr uint32_t kLongAgo = UINT32_MAX;
-
   uint64_t gateway = 0;
-  uint32_t age_ms = 0;  // Of its latest presence.
   bool stopped = false;
   bool lives = false;  // It has answered a roll call that began after the first question.
 };

@@ -11,6 +11,20 @@
 namespace tercet::check {
 namespace {
 
+// A gateway closes a connection whose pipeline has stalled behind a nil or an error, just before go-redis 5 would time
+// out and take the late replies for those of other commands.
+bool IsCutOffInAStall(const Operation& write, const History& history) {
+  constexpr int64_t kLeastStall = Duration(2600ms).count();
+  bool exposed = false;
+  for (const Operation& other : history) {
+    if (other.connection != write.connection) continue;
+    if (other.start_ns > write.end_ns - kLeastStall) return false;
+    const bool may_be_nil = other.outcome != Outcome::kOk || other.kind != Kind::kWrite;
+    exposed |= may_be_nil && write.start_ns <= other.end_ns && other.end_ns < write.end_ns;
+  }
+  return exposed;
+}
+
 // When one request has waited out the deadline, a gateway gives up those behind it too.
 void CheckDoubts(const History& history, const Options& options, Findings& findings) {
   const int64_t deadline = (options.gateway_deadline - 2 * options.clock_uncertainty).count();
@@ -24,7 +38,7 @@ void CheckDoubts(const History& history, const Options& options, Findings& findi
     const auto excuses = [&write](const Operation* other) {
       return other->start_ns <= write.start_ns && write.start_ns <= other->end_ns;
     };
-    if (std::ranges::none_of(overdue[write.connection], excuses))
+    if (std::ranges::none_of(overdue[write.connection], excuses) && !IsCutOffInAStall(write, history))
       findings.Add(Breach::kEarlyDoubt, "a write was left uncertain before the gateway's deadline", {&write});
   }
 }

@@ -70,6 +70,13 @@ def end(container, how):
     return container.wait(30)
 
 
+def count(where: tuple[str, int] | str) -> str:
+    client = Client(where)
+    replies = client.ask("INCR visits"), client.ask("QUIT")
+    client.close()
+    return replies[0]
+
+
 @pytest.fixture
 def pod(tmp_path_factory):
     """It has a cluster of its own, since nodes remember the gateways that were killed."""
@@ -140,6 +147,44 @@ def test_files_that_are_restored_into_its_folder_hide_no_crash(pod, emptied):
     assert Client(pod.address).ask("INCR visits").startswith("-UNCERTAIN")
 
 
+def test_a_volume_that_returns_to_a_snapshot_hides_no_crash(pod):
+    """Every file is as it was, with its inode and its birth. Hard links stand for the snapshot."""
+    home, snapshot = pod.volume / "home", pod.volume / "snapshot"
+    assert end(pod.start(pod.port, f"--data={home}"), signal.SIGTERM) == 0
+    subprocess.run(["cp", "-al", home, snapshot], check=True)
+    second = pod.start(pod.port, f"--data={home}")
+    assert Client(pod.address).ask("INCR visits") == ":1"
+    end(second, signal.SIGKILL)
+    shutil.rmtree(home)
+    snapshot.rename(home)
+    for shared_by_the_links in "vigil", "fences-of-senders", "keys-of-fences":
+        (home / shared_by_the_links).unlink()
+    pod.start(f"--socket={pod.socket}", f"--data={home}")
+    assert Client(pod.socket).ask("INCR visits").startswith("-UNCERTAIN")
+
+
+def test_another_port_hides_no_crash(pod):
+    """A proxy leads the same clients there."""
+    first = pod.start(pod.port)
+    assert Client(pod.address).ask("INCR visits") == ":1"
+    end(first, signal.SIGKILL)
+    elsewhere = pod.cluster.host, pod.cluster.port + 98
+    pod.start("--listen={}:{}".format(*elsewhere))
+    assert Client(elsewhere).ask("INCR visits").startswith("-UNCERTAIN")
+
+
+def test_a_crash_that_has_been_fenced_counts_at_no_later_start(pod):
+    first = pod.start(pod.port)
+    assert count(pod.address) == ":1"
+    end(first, signal.SIGKILL)
+    second = pod.start(pod.port)
+    assert count(pod.address).startswith("-UNCERTAIN")
+    wait_until(lambda: count(pod.address) == ":2", what="the quarantine to end")
+    assert end(second, signal.SIGTERM) == 0
+    pod.start(pod.port)
+    assert count(pod.address) == ":3"
+
+
 def test_a_folder_of_its_own_spares_it_the_crashes_of_others_though_it_is_renamed(pod):
     first = pod.start(f"--socket={pod.socket}", f"--data={pod.volume}/home")
     other = pod.start(f"--socket={pod.socket}-of-another")
@@ -185,19 +230,9 @@ def test_nodes_that_restart_too_still_know_of_the_crash(pod):
 
 
 def test_a_new_folder_refuses_nothing_after_a_clean_stop_or_beside_other_gateways(pod):
-    def count(where):
-        client = Client(where)
-        replies = client.ask("INCR visits"), client.ask("QUIT")
-        client.close()
-        return replies[0]
-
-    elsewhere = pod.cluster.host, pod.cluster.port + 98
-    unrelated = pod.start("--listen={}:{}".format(*elsewhere))
-    assert count(elsewhere) == ":1"
-    end(unrelated, signal.SIGKILL)
     pod.start(f"--socket={pod.socket}-of-another")
-    assert count(pod.socket + "-of-another") == ":2"
-    for expected in ":3", ":4", ":5":
+    assert count(pod.socket + "-of-another") == ":1"
+    for expected in ":2", ":3", ":4":
         container = pod.start(pod.port, f"--socket={pod.socket}")
         assert count(pod.address) == expected
         assert end(container, signal.SIGTERM) == 0

@@ -284,6 +284,28 @@ def test_a_kill_that_meets_a_reload_finds_its_client(gateway):
         assert reply.startswith("-UNCERTAIN") or (reply == ":1" and victim.line() == "")
 
 
+def test_a_kill_finds_a_client_that_moves_long_after_the_reload(cluster, gateway):
+    """The victims wait for a frozen cluster, and move when it thaws. The kills are spread over that moment."""
+    victims = [Client(gateway.address) for _ in range(400)]
+    numbers = [victim.ask("CLIENT ID")[1:] for victim in victims]
+    assert victims[0].ask("SET waits 0") == "+OK"
+    with unable_to_commit(cluster):
+        for victim in victims:
+            victim.send("INCR waits\r\n")
+        assert gateway.start()[0] == 0
+        kills = [(Client(gateway.address), f"CLIENT KILL ID {number}\r\n") for number in numbers]
+        time.sleep(1.5)
+        for operator, kill in kills[:200]:
+            operator.send(kill)
+            time.sleep(0.002)
+    for operator, kill in kills[200:]:
+        operator.send(kill)
+        time.sleep(0.002)
+    for victim, (operator, _) in zip(victims, kills):
+        reply = operator.line()
+        assert reply.startswith("-UNCERTAIN") or (reply == ":1" and victim.input.read().count(b"\n") <= 1)
+
+
 @pytest.mark.parametrize("after", [0, 2])
 def test_a_plain_client_that_could_not_be_handed_over_can_be_killed(cluster, gateway, after):
     """Its write waits for a frozen cluster."""

@@ -286,7 +286,12 @@ NodeOptions Cluster::OptionsOf(const std::string& name, const Address& address) 
 }
 
 void Cluster::WatchSyncs(sim::Host& host, const NodeOptions& options) {
-  const CommitChecker::Site site{options.machine.empty() ? host.name() : options.machine, options.zone};
+  CommitChecker::Site site{options.machine.empty() ? host.name() : options.machine, options.zone};
+  // A machine is in the zone that most of its nodes were given, as the controller last heard of them.
+  auto& given = zones_given_[site.machine];
+  given.emplace(host.name(), site.zone);
+  const auto differs = [&](const auto& each) { return each.first != host.name() && each.second != site.zone; };
+  if (std::ranges::any_of(given, differs)) site.zone = "either zone of " + site.machine;
   host.drive().WatchSyncs(
       [this, site](uint64_t offset, std::string_view bytes) { commits_.OnDurable(site, offset, bytes); });
 }

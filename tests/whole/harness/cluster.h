@@ -155,6 +155,7 @@ class Cluster {
   std::vector<Address> ControllerAddresses() const;
 
   Shape shape_;
+  std::map<std::string, std::set<std::pair<std::string, std::string>>> zones_given_;  // By machine: node and zone.
   CommitChecker commits_;
   sim::World world_;
   sim::FakeEtcd etcd_;
