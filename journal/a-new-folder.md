@@ -2,6 +2,8 @@
 
 Area: gateway. Kind: decision. State: current.
 
+[Every start now asks](every-start-asks.md), and nodes no longer forget a crash by its age alone.
+
 **The problem.** A crash was known only by a marker in `--data`. A container restarts with an empty `/tmp`, so the next process took itself for the first, and a repeated pipeline raised about 10,250 of 60,000 counters twice.
 But most new folders really are first starts, and those must not refuse writes.
 

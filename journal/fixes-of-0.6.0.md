@@ -39,8 +39,6 @@ The [last records](check-of-0.6.0.md) ran with them.
 - An import stopped early once, with 17,119 of 20,000 rows. Two causes were mended, and neither is proved to be that one.
 - With 1,024 shards and `hand_off_after=2s`, on a busy machine, a backup that had every shard stayed behind for over 120 s, as in 0.5.0. Four recorded runs ended so, at load averages of 150 to 350, and status said "at 0 B/s" of backups that were copying. Once a new backup lacked 245 bytes for 70 s. None recurred on a quieter machine.
 - A node whose disk is later than the rest of its cluster acknowledges nothing, and status does not say why.
-- Sweep seed 91290, at 873c92b8, reports a commit before two zones had the record, just after a node's zone was changed twice. Two machines had it. The checker goes by the node's flag and the cluster by its machine, so the checker is probably wrong ([one-plan.md](one-plan.md)).
-- With long beats forced, one seed of 200 left a write uncertain before the gateway's deadline. The gateway had closed a stalled pipeline, which the checker does not excuse.
 - Six of 14 faults that were planted in the read stage passed its own tests ([reads-across-shards.md](reads-across-shards.md)).
 - `tercet bench` calls right answers wrong if an earlier run on the same cluster had more `--keys-per-meter`.
 - The fix of [FD1](bugs/FD1-disks-refused-writes-and-status-named-none.md) can halve what an overloaded cluster with nearly full disks still takes. A flag that only status reads would cost nothing.

@@ -93,7 +93,7 @@ machines had synced it, and no read was wrong. The same held for 300 seeds of th
 
 One forced seed failed all the same, with "a write was left uncertain before the gateway's deadline". In an outage the
 gateway had closed a connection. By the counters and the timing, that was `WholeCall::MustClose`, which protects go-redis 5.
-The checker has no excuse for that close, so a plain seed could fail in this way too. That was left as it is.
+The checker had no excuse for that close. It now has one, for a connection that sent nothing for 2.6 s and meanwhile got a reply that may have been a nil or an error.
 
 Each test of `LongBeats` and `NoisyLinks` was seen to fail with its rule taken out. `WriteQueue::Judge` and
 `WriteDeadlines` were compared with the old code branch by branch, and give the same refusals in the same order.

@@ -1,6 +1,6 @@
 # SE1, SE3. Refusals that outlast their cause
 
-Area: gateway. Kind: bug. State: open.
+Area: gateway. Kind: bug. State: fixed.
 
 **Found by** the sweep, in 3 of about 1,900 seeds: "a write was fenced though no writer of its key had just lost a connection". It has two causes. In both, a write is refused with an explicit error and is not run, so no answer is wrong.
 
@@ -23,3 +23,12 @@ In seeds 1026 and 1374, a stalled connection got its replies, the last of them `
 **A fix** must restart only if the client may lack a reply. Too narrow a test would let a repeat run twice, so none was made in haste.
 
 **Tests.** `tests/known/refusals_test.cc`. That of SE3 only runs the two seeds.
+
+## The fixes
+
+**SE1.** The gateway notes the place in the input at which the client was quiet, and what it had read by then. Dispatch takes that for heard when it reaches the place. No pause is noted while a bar lingers, since the linger goes by a write's arrival.
+That passed the scripted test and not seed 8874: a bar turns its refusals into writes that are left out half a second after its cause was heard, and that time began only at dispatch. It now begins at the pause.
+
+**SE3.** A trace of both seeds showed hang-ups with every reply delivered in the same millisecond. The last reply leaves after the step that looks at the stall, and the next look is up to 100 ms away. A hang-up now ends the stall itself if all is answered, delivered and read, which is what that look would have found. Both seeds pass with this fix alone.
+
+The tests are now `GatewayInAStall.*`.

@@ -1,6 +1,6 @@
 # SE2. A kill missed a client in a hand-over
 
-Area: gateway. Kind: bug. State: fixed in part.
+Area: gateway. Kind: bug. State: fixed.
 
 **How it showed.** `CLIENT KILL ID` answered 0 during a reload, and the client lived on. A connection keeps its id across a reload, so that is not by design. Of 300 kills that were sent around one reload, 7 and 9 missed, and 7 in release 0.5.0.
 
@@ -11,3 +11,10 @@ Area: gateway. Kind: bug. State: fixed in part.
 **What remains,** by the code. The same race is open for a connection that moves over a second after the reload, as when its write was stalled, and for the plain connections of a gateway with TLS. No test shows it.
 
 **Test.** `test_a_kill_that_meets_a_reload_finds_its_client`.
+
+## The rest
+
+The first fix guessed that a hand-over takes a second. One rule replaces it: **a connection is always in some process's roster.** The old process lists one that it has handed over until the new one's note says that it has arrived, and a kill that matches it meanwhile is carried out on arrival. If the old process has gone first, the new one trusts no list until its threads have admitted all that came.
+A kill now searches its own and the others' connections under one lock, and a killed connection can't depart.
+
+Two counters of departures and arrivals in shared memory would be shorter, but one connection that is lost on the way would stop every later kill. `test_a_kill_finds_a_client_that_moves_long_after_the_reload` is the test.

@@ -29,6 +29,7 @@ writes.
 | [A gateway's memory under a large pool](../a-gateways-input.md) | decision | current |
 | [How a gateway with a new folder learns of a crash](../a-new-folder.md) | decision | current |
 | [A command is one row and one function](../command-table.md) | decision | current |
+| [Every start of a gateway asks the nodes](../every-start-asks.md) | decision | current |
 | [Fencing only what can be repeated](../fence-by-key.md) | decision | current |
 | [Why thousands of unpipelined connections cost twice Valkey's](../gateway-crowds.md) | decision | current |
 | [Idle links rest, and the slot table comes in steps](../gateway-idle-links.md) | decision | current |
@@ -62,9 +63,7 @@ writes.
 | [PR1 to PR5. The sender's fence refused innocent writes, and let one pass a refusal](../bugs/PR1-PR5-the-fence-refused-innocent-writes.md) | fixed in part |
 | [R61. "Stock clients work unchanged" had more exceptions](../bugs/R61-more-exceptions-among-stock-clients.md) | fixed in part |
 | [RL2. A connection that opened late ran a transaction without its watch](../bugs/RL2-a-late-connection-forgot-its-lost-watch.md) | fixed in part |
-| [SC1, SC2. A gateway that has lost its folder can miss a crash, or see one that does not concern it](../bugs/SC1-SC2-what-a-lost-folder-still-costs.md) | open |
-| [SE1, SE3. Refusals that outlast their cause](../bugs/SE1-SE3-refusals-that-outlast-their-cause.md) | open |
-| [SE2. A kill missed a client in a hand-over](../bugs/SE2-a-kill-missed-a-client-in-a-hand-over.md) | fixed in part |
+| [SC1, SC2. A gateway that has lost its folder can miss a crash, or see one that does not concern it](../bugs/SC1-SC2-what-a-lost-folder-still-costs.md) | fixed in part |
 | [SL2. The rest of a `MULTI` ran alone on a connection that opened late](../bugs/SL2-the-rest-of-a-multi-ran-on-a-late-connection.md) | fixed in part |
 | [SL3. A transaction with no key passed the fence of a lost watch](../bugs/SL3-a-transaction-with-no-key-passed-a-lost-watch.md) | fixed in part |
 | [TL4. A reload undid `CLIENT KILL`](../bugs/TL4-a-reload-undid-client-kill.md) | fixed in part |
@@ -148,6 +147,8 @@ writes.
 | [RL6. Many open files slow the search for a sender](../bugs/RL6-many-open-files-slow-the-search-for-a-sender.md) |
 | [S8. A slow reader that has half-closed loses the end of its reply](../bugs/S8-a-half-closed-slow-reader-is-cut-off.md) |
 | [SA8: A frozen owner forgot its receipts as it woke](../bugs/SA8-a-frozen-owner-forgot-its-receipts.md) |
+| [SE1, SE3. Refusals that outlast their cause](../bugs/SE1-SE3-refusals-that-outlast-their-cause.md) |
+| [SE2. A kill missed a client in a hand-over](../bugs/SE2-a-kill-missed-a-client-in-a-hand-over.md) |
 | [SL1. A crash forgot a watch that had been handed over](../bugs/SL1-a-crash-forgot-a-watch-that-had-moved.md) |
 | [SL5. A client that never rested stayed refused](../bugs/SL5-a-client-that-never-rested-stayed-refused.md) |
 | [SL6. Pipelined `CONFIG GET`s stalled a gateway](../bugs/SL6-pipelined-config-gets-stalled-a-gateway.md) |

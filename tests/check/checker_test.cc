@@ -372,11 +372,11 @@ TEST(Checker, AGatewayLeavesAWriteUncertainOnlyAtItsDeadline) {
   EXPECT_EQ(Check({uncertain(1, 9000)}, options).violations.at(0).breach, Breach::kEarlyDoubt);
   ExpectRight({uncertain(1, 10'001), uncertain(9000, 10'001)}, options);
   EXPECT_FALSE(Check({uncertain(1, 10'001), uncertain(10'002, 11'000)}, options).ok());
-  const Op nil = Get(0, 800, kAbsent);
+  const Op nil = Get(0, 800, kAbsent).Sent(0);
   ExpectRight({nil, uncertain(1, 2700)}, options);
   EXPECT_FALSE(Check({nil, uncertain(1, 2500)}, options).ok());
   EXPECT_FALSE(Check({nil, uncertain(900, 3600)}, options).ok());
-  EXPECT_FALSE(Check({nil, uncertain(1, 2700), Get(2800, 2801, kAbsent)}, options).ok());
+  EXPECT_FALSE(Check({nil, uncertain(1, 2700), Get(2800, 2801, kAbsent).Sent(2)}, options).ok());
 }
 
 TEST(Checker, AGatewayFencesOnlyAfterAClientWentWithoutAReply) {

@@ -14,19 +14,28 @@ class KnownArchiveBeforeEras : public LaggingSource {
   KnownArchiveBeforeEras() : LaggingSource(kShards, features::kEras.since - 1) {}
 };
 
-// They fail just as the step is confirmed, before a controller can know.
-TEST_F(KnownArchiveBeforeEras, TheClocksAreSetBackPastTheStartOfAnArchiveWithSomeShardsDown) {
-  for (const std::string& name : source.Nodes()) source.host(name).SetWallClockError(Triggered() ? -50s : 0s);
-  world.RunFor(4s);
-  for (const char* name : {"write-1", "write-2", "backup-1"}) source.host(name).CutPower();
-  std::ignore = TryToConfirmTime(source);
-  world.RunFor(8s);
-  Write("new");
-  world.RunFor(60s);
-  for (const TimeSpan& span : archive.Times()) {
-    const auto rows = archive.Export(span.last).value();
-    for (const auto& [key, row] : rows) Promised(row.value.view() == "old", "a second mixes two times");
+// Most nodes start with clocks that are ahead, and then yield to the one that has kept running.
+TEST_F(KnownArchiveBeforeEras, TheTimeFallsWithNoConfirmationWhileSomeShardsAreDown) {
+  const std::vector<std::string> late = {"write-1", "write-2", "backup-1"};
+  source.world().Isolate(source.host("merge-1"));
+  for (const std::string& name : source.Nodes()) {
+    if (name == "merge-1") continue;
+    source.host(name).CutPower();
+    if (Contains(late, name)) continue;
+    source.host(name).SetWallClockError(Triggered() ? 60s : 0s);
+    ASSERT_TRUE(Succeeded(source.Start(name)));
   }
+  world.RunFor(80s);
+  for (const std::string& name : source.Nodes()) source.host(name).SetWallClockError(0s);
+  source.world().Isolate(source.host("merge-1"), false);
+  world.RunFor(10s);
+  for (const std::string& name : late) ASSERT_TRUE(Succeeded(source.Start(name)));
+  world.RunFor(20s);
+  ASSERT_EQ(Write("new").size(), kShards);
+  world.RunFor(20s);
+  const auto rows = archive.Export(std::nullopt).value();
+  ASSERT_EQ(rows.size(), kShards);
+  for (const auto& [key, row] : rows) Promised(row.value.view() == "new", "the archive's seconds end at the fall");
 }
 
 class KnownArchivePowerCut : public Script {

@@ -5,8 +5,8 @@ from known.test_simulated import simulate_with_control
 
 
 @known("ZA4", seconds=3, strict=True)
-def test_no_second_mixes_two_times_though_the_clocks_were_set_back_before_the_upgrade():
-    simulate_with_control("TheClocksAreSetBackPastTheStartOfAnArchiveWithSomeShardsDown")
+def test_an_archive_offers_new_seconds_though_the_time_fell_by_itself_before_the_upgrade():
+    simulate_with_control("TheTimeFallsWithNoConfirmationWhileSomeShardsAreDown")
 
 
 @known("UK1", seconds=3, strict=True)
