@@ -16,8 +16,6 @@ Each page says what was tried, or that nothing was. The [README](../../docs/know
 | R71 | [The bound for naming a thin link holds on most seeds only](R71-a-thin-link-may-first-pass-for-an-outage.md) |
 | R75 | [Random seeds missed some planted faults](R75-faults-that-only-scripts-catch.md) |
 | K37 | [A restore can't go on once its second has expired](K37-a-restore-outlasted-its-second.md) |
-| SC1, SC2 | [A gateway that has lost its folder can miss a crash, or see one that does not concern it](SC1-SC2-what-a-lost-folder-still-costs.md) |
-| SE1, SE3 | [Refusals that outlast their cause](SE1-SE3-refusals-that-outlast-their-cause.md) |
 | V10 | [A frozen node is found late](V9-V10-the-price-of-calm-under-overload.md) |
 | XC1 | [Quick hand-offs outran a backup](XC1-quick-hand-offs-outran-a-backup.md) |
 
@@ -51,6 +49,7 @@ The case that first showed each of these no longer does, or only a part of it. I
 | R67 | [Seeds waited longer after a lost disk than status asked for](R67-seeds-waited-longer-than-status-asked.md) |
 | R74 | [`tercet check` missed two planted faults](R74-the-check-missed-two-planted-faults.md) |
 | R84 | [Five older tests had never been seen to fail](R84-tests-never-seen-to-fail.md) |
+| SC1, SC2 | [A gateway that has lost its folder can miss a crash, or see one that does not concern it](SC1-SC2-what-a-lost-folder-still-costs.md) |
 | UK1 | [A power cut broke the archive's chains](UK1-a-power-cut-broke-the-archives-chains.md) |
 | UK2 | [Status named a second in an earlier hole](UK2-status-named-a-second-in-an-earlier-hole.md) |
 | U2 | [A failover takes a write node's debt past its limit](U2-a-failover-passes-the-debt-limit.md) |
@@ -62,7 +61,6 @@ The case that first showed each of these no longer does, or only a part of it. I
 | HW7, HW2, HW12, V13 | [A time in doubt was believed](HW7-HW2-HW12-V13-a-time-in-doubt-was-believed.md) |
 | KN4 | [A control plane that remembered nothing guessed (KN4, KN5, KN6)](KN4-a-blank-control-plane-guessed.md) |
 | OP6 | [A copy from disk images lost writes that a backup's image had](OP6-a-copy-lost-writes-that-an-image-had.md) |
-| SE2 | [A kill missed a client in a hand-over](SE2-a-kill-missed-a-client-in-a-hand-over.md) |
 | TL4 | [A reload undid `CLIENT KILL`](TL4-a-reload-undid-client-kill.md) |
 | V5 | [Writes passed refusals (also V6, SU4, SU5 and HI3)](V5-writes-passed-refusals.md) |
 | UC5, UC9 | [Deadlines beside a page refused it, and expiry stretched a scan past its limit](UC5-UC9-scans-beside-deadlines.md) |
@@ -123,6 +121,8 @@ Many of these pages end with a narrower case that is left.
 | C6 | [Busy node-redis clients get errors from an orderly stop and from `remove`](C6-node-redis-drops-commands-to-a-leaving-node.md) |
 | C7 | [When the node itself ends a connection, redis-py applies an answered write again](C7-redis-py-repeats-a-pipeline-that-the-node-ended.md) |
 | C8 | [A busy slot that came back got its connection closed](C8-a-busy-slot-got-its-connection-closed.md) |
+| SE1, SE3 | [Refusals that outlast their cause](SE1-SE3-refusals-that-outlast-their-cause.md) |
+| SE2 | [A kill missed a client in a hand-over](SE2-a-kill-missed-a-client-in-a-hand-over.md) |
 | SL7 | [An older etcd opened a controller's metrics again](SL7-an-older-etcd-opened-the-metrics.md) |
 | SL8 | [A controller that never knew a node purged past it](SL8-a-stale-leader-purged-past-a-node.md) |
 | OU5, US3 | [A rolling replacement that waited for `/health` lost every shard](OU5-a-rolling-replacement-lost-every-shard.md) |
