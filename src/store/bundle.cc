@@ -9,7 +9,7 @@ namespace tercet {
 namespace {
 
 constexpr size_t kMostBundledValueBytes = 16 * kKiB;
-constexpr size_t kMostBundleBytes = 128 * kKiB;
+constexpr size_t kMostBundleBytes = 384 * kKiB;  // The keys of the longest page of SCAN.
 constexpr size_t kUsualBundleBytes = 12 * kKiB;  // About one meter.
 
 bool TakeBulk(std::string_view& in, std::string_view& value) {
@@ -24,8 +24,8 @@ bool TakeBulk(std::string_view& in, std::string_view& value) {
   return true;
 }
 
-bool TakePair(std::string_view& in, std::string_view& key, std::string_view& value) {
-  return TakeBulk(in, key) && TakeBulk(in, value);
+bool TakeRow(std::string_view& in, bool keys_only, std::string_view& key, std::string_view& value) {
+  return TakeBulk(in, key) && (keys_only || TakeBulk(in, value));
 }
 
 }  // namespace
@@ -37,7 +37,7 @@ char* Bundler::Room(size_t bytes) {
 bool Bundler::TryAdd(std::string_view key, std::string_view value, UnixMs expires_at) {
   if (value.size() >= kMostBundledValueBytes || text_.size() >= kMostBundleBytes) return false;
   char* const start = Room(key.size() + value.size() + 2 * kFraming);
-  text_.Advance(PutBulk(PutBulk(start, key), value) - start);
+  text_.Advance((keys_only_ ? PutBulk(start, key) : PutBulk(PutBulk(start, key), value)) - start);
   KeepEarlier(first_expiry_, expires_at);
   ++count_;
   return true;
@@ -60,15 +60,9 @@ Row Bundler::Take() {
   return {.live = true, .value = std::move(text), .bundled = count_, .expires_at = first_expiry_};
 }
 
-std::optional<Row> Overlay(std::span<const Row> newer, const Row& bundle, uint64_t limit, bool reverse) {
-  if (newer.empty() && bundle.bundled <= limit) {
-    // A copy, since the bundle shares its buffer with the answers to other reads.
-    return Row{.live = true,
-               .value = Bytes::Copy(bundle.value.view()),
-               .bundled = bundle.bundled,
-               .expires_at = bundle.expires_at};
-  }
-  Bundler merged;
+std::optional<Row> Overlay(FirstRows newer, FirstRows older, const Query& query) {
+  const Row& bundle = older.rows.front();
+  Bundler merged(query.keys_only);
   std::string_view rest = bundle.value.view();
   const char* kept_from = rest.data();  // The rows from here to `rest` are yet to be copied.
   uint32_t kept = 0;
@@ -76,19 +70,25 @@ std::optional<Row> Overlay(std::span<const Row> newer, const Row& bundle, uint64
     merged.AddEncoded({kept_from, rest.data()}, std::exchange(kept, 0));
     kept_from = rest.data();
   };
-  while (merged.count() + kept < limit && (!rest.empty() || !newer.empty())) {
+  if (newer.rows.empty() && newer.all && bundle.bundled <= query.limit) {
+    kept = bundle.bundled;
+    rest.remove_prefix(rest.size());
+  }
+  while (merged.count() + kept < query.limit) {
+    if ((rest.empty() && !older.all) || (newer.rows.empty() && !newer.all)) return std::nullopt;
+    if (rest.empty() && newer.rows.empty()) break;
     std::string_view after = rest;
     std::string_view key;
     std::string_view value;
-    if (!rest.empty() && !TakePair(after, key, value)) return std::nullopt;
-    if (!rest.empty() && (newer.empty() || Precedes(key, newer.front().key, reverse))) {
+    if (!rest.empty() && !TakeRow(after, query.keys_only, key, value)) return std::nullopt;
+    if (!rest.empty() && (newer.rows.empty() || Precedes(key, newer.rows.front().key, query.reverse))) {
       rest = after;
       ++kept;
       continue;
     }
     copy_kept();
-    const Row& row = newer.front();
-    newer = newer.subspan(1);
+    const Row& row = newer.rows.front();
+    newer.rows = newer.rows.subspan(1);
     if (row.live && !merged.TryAdd(row.key, row.value.view(), row.expires_at)) return std::nullopt;
     if (key == row.key) kept_from = (rest = after).data();
   }
@@ -98,16 +98,21 @@ std::optional<Row> Overlay(std::span<const Row> newer, const Row& bundle, uint64
   return row;
 }
 
-bool Unbundle(std::vector<Row>& rows) {
+void VisitKeys(const Row& bundle, absl::FunctionRef<bool(std::string_view)> visit) {
+  std::string_view rest = bundle.value.view();
+  for (std::string_view key; TakeBulk(rest, key) && visit(key);) continue;
+}
+
+bool Unbundle(std::vector<Row>& rows, bool keys_only) {
   const Row bundle = std::move(rows.front());
   std::vector<Row> loose;
   for (std::string_view rest = bundle.value.view(); !rest.empty();) {
     std::string_view key;
     std::string_view value;
-    if (!TakePair(rest, key, value)) return false;
+    if (!TakeRow(rest, keys_only, key, value)) return false;
     loose.push_back({.key = std::string(key),
                      .live = true,
-                     .value = bundle.value.Share(value),
+                     .value = keys_only ? Bytes() : bundle.value.Share(value),
                      .size = value.size(),
                      .expires_at = bundle.expires_at});
   }

@@ -16,10 +16,13 @@ constexpr uint32_t kMostStepEntries = 32768;
 constexpr uint32_t kLeastStepEntries = 4 * Found::kMarkedGap;
 constexpr size_t kKeyBytesPerEntry = 512;
 
+// A bundle of keys takes half the time that its work suggests, since it makes no rows.
+size_t KeysWorth(const Query& query) { return query.bundles && query.keys_only ? query.limit : query.keys.size(); }
+
 class Searcher {
  public:
   Searcher(std::span<const Entry> newest, const Runs& runs, const Query& query, Io io)
-      : newest_(newest), runs_(runs), query_(query), allowance_(io, query.keys.size()) {}
+      : newest_(newest), runs_(runs), query_(query), allowance_(io, KeysWorth(query)) {}
 
   Result<Found> Keys(bool has_older_data) {
     trusts_ceilings_ = !has_older_data && query_.newer.size() == query_.keys.size();
@@ -41,7 +44,7 @@ class Searcher {
     for (RangeSource& source : *sources) pointers.push_back(&source);
 
     if (query_.bundles && !keep_tombstones) {
-      bundle_.emplace();
+      bundle_.emplace(query_.keys_only);
     } else {
       found_.rows.reserve(std::min<size_t>(query_.limit, kUsualRows));
     }
@@ -60,11 +63,13 @@ class Searcher {
         found_.rows.push_back(StopAt({source.key(), true}, query_.reverse));
         break;
       }
-      const bool may_bundle = with_value && bundle_ && found_.rows.empty();
-      if (may_bundle && state->form == Form::kPlain && ReplyBytes(source.key(), state->size) <= room_ &&
-          bundle_->TryAdd(source.key(), state->stored, state->expires_at)) {
-        room_ -= ReplyBytes(source.key(), state->size);
-        answer_bytes_ += ReplyBytes(source.key(), state->size);
+      const bool may_bundle = wanted && !gone && bundle_ && found_.rows.empty();
+      const std::string_view stored = with_value ? state->stored : "";
+      const uint64_t bytes = ReplyBytes(source.key(), stored.size());
+      if (may_bundle && (!with_value || state->form == Form::kPlain) && bytes <= room_ &&
+          bundle_->TryAdd(source.key(), stored, state->expires_at)) {
+        room_ -= bytes;
+        answer_bytes_ += bytes;
         if (++live == query_.limit) break;
       } else if (wanted) {
         Row& row = found_.rows.emplace_back();

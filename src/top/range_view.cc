@@ -21,6 +21,7 @@ constexpr Duration kLookAgainAfter = 5ms;  // At a step that another scan is tak
 // A read that lacks room asks for this many times as much, or for what its limit suggests if that is within the square.
 constexpr uint64_t kRoomGrowth = 8;
 constexpr size_t kLeastBundledRows = 8;
+constexpr uint64_t kBundledKeysInRow = 4;  // By what they cost the loop.
 constexpr uint64_t kUsualPageRows = 64;
 // Rows that are gathered from many shards are also merged twice, and sent once more, by write nodes.
 constexpr uint64_t kGatheredRowWeight = 3;
@@ -290,11 +291,15 @@ class RangeRead : public std::enable_shared_from_this<RangeRead> {
     rows_.push_back(std::move(row));
   }
 
-  Query QueryFor(Pages& pages, uint64_t rows) {
+  Query QueryFor(Pages& pages, uint64_t rows, bool bundles = false) {
     const StepSize size{runtime_.Chaos("top.tiny_step") ? std::min(size_.bytes, kTinyStepBytes) : size_.bytes,
                         size_.leads && pages.place().key == step_start_};
     const bool yields = waited_for_deep_ < lower_.request_timeout / kTimeoutsPerYield;
-    return pages.NextQuery(query_, yields ? std::min(rows, pace().most_page_rows()) : rows, size);
+    const uint64_t weight = bundles && query_.keys_only ? kBundledKeysInRow : 1;
+    if (yields && rows / weight >= pace().most_page_rows()) rows = weight * pace().most_page_rows();
+    Query query = pages.NextQuery(query_, rows, size);
+    query.bundles = bundles;
+    return query;
   }
 
   void AskTop() {
@@ -334,14 +339,14 @@ class RangeRead : public std::enable_shared_from_this<RangeRead> {
   void AskDeep() {
     waiting_ = true;
     AskAhead();
-    Query query = QueryFor(deep_, needed_ + std::min(top_.Tombstones(), kMostSpareRows));
-    query.bundles = MayEndWithBundle();
+    Query query = QueryFor(deep_, needed_ + std::min(top_.Tombstones(), kMostSpareRows), MayEndWithBundle());
     lower_.deep(std::move(query), lower_.floor, lower_.position,
                 [self = shared_from_this(), asked_at = runtime_.Now()](Result<Answer> page) {
                   self->waited_for_deep_ += self->runtime_.Now() - asked_at;
                   if (page && !page->rows.empty() && page->rows.front().bundled > 0) {
-                    if (page->rows.size() == 1 && self->EndWithBundle(page->rows.front())) return;
-                    if (!Unbundle(page->rows)) page = Fail(Code::kUnavailable, "a bundle of rows is malformed");
+                    if (page->rows.size() == 1 && self->EndWithBundle(page->rows)) return;
+                    if (!Unbundle(page->rows, self->query_.keys_only))
+                      page = Fail(Code::kUnavailable, "a bundle of rows is malformed");
                   }
                   // Later steps would only push out the gaps that other scans begin in.
                   if (const LowerLevels& lower = self->lower_; page && lower.gaps && !self->stopped_before_)
@@ -351,19 +356,20 @@ class RangeRead : public std::enable_shared_from_this<RangeRead> {
                 });
   }
 
-  // The usual read of one tag is one page from each side. Its deep rows then travel in the form of the reply, and none
-  // of them becomes a Row.
+  // The usual read of one tag, or page of SCAN, is one page from each side. Its deep rows then travel in the form of
+  // the reply, and none of them becomes a Row. Other reads across tags have gaps to learn.
   bool MayEndWithBundle() const {
-    return query_.bundles && !query_.keys_only && !query_.with_deletions && !query_.one_per_tag && !query_.step &&
-           whole_ && !stopped_before_ && needed_ == query_.limit && passed_ == 0 && stretches_.empty() &&
-           !lower_.gaps && top_.whole() && top_.size() < Found::kMarkedGap;
+    const bool usual = query_.step ? query_.keys_only : !lower_.gaps && top_.whole();
+    return usual && query_.bundles && !query_.counts && !query_.with_deletions && !query_.one_per_tag && whole_ &&
+           !stopped_before_ && needed_ == query_.limit && passed_ == 0 && stretches_.empty() &&
+           top_.Tombstones() < Found::kMarkedGap;
   }
 
-  bool EndWithBundle(const Row& deep) {
+  bool EndWithBundle(std::span<const Row> deep) {
     if (!MayEndWithBundle()) return false;
-    std::optional<Row> merged = Overlay(top_.rows(), deep, needed_, query_.reverse);
-    // A full page may have more behind it, which may come before some of the top's rows.
-    if (!merged || (deep.bundled >= deep_.asked() && deep.bundled < needed_ + top_.Tombstones())) return false;
+    std::optional<Row> merged =
+        Overlay({top_.rows(), top_.whole()}, {deep, deep.front().bundled < deep_.asked()}, query_);
+    if (!merged) return false;
     runtime_.Count("top.scan_bundled");
     pace().Charge(ScanPace::WorkOf(merged->bundled, merged->value.size()) - expected_work_);
     Answer answer{{}, lower_.position};

@@ -186,6 +186,43 @@ TEST_F(ReadsAcrossShards, AMetersRowsInTheTopAreLaidOverItsBundle) {
   EXPECT_EQ(Call({"PREFIX", "{k}", "LIMIT", "2", "AFTER", "{k}a"}), "{k}d 2 {k}f 6");
 }
 
+TEST_F(ReadsAcrossShards, ABundleThatIsAShortPageDoesNotEndTheRead) {
+  constexpr size_t kRows = 300;
+  Command fill{"MSET"};
+  for (size_t i = 0; i < kRows; ++i) fill.insert(fill.end(), {"{k}" + std::to_string(i), "v"});
+  ASSERT_EQ(Call(fill), "OK");
+  HandOver();
+  ASSERT_EQ(Call({"SET", "other", "v"}), "OK");  // Pages are short while writes come.
+  EXPECT_EQ(std::ranges::count(Call({"PREFIX", "{k}"}), 'v'), kRows);
+}
+
+TEST_F(ReadsAcrossShards, PagesOfScanTravelAsBundlesAndShowEachKeyOnce) {
+  const auto key = [](int number) { return "{k}" + std::to_string(1000 + number); };
+  std::set<std::string> live;
+  Command fill{"MSET"};
+  for (int i = 0; i < 600; i += 2) fill.insert(fill.end(), {*live.insert(key(i)).first, "v"});
+  ASSERT_EQ(Call(fill), "OK");
+  HandOver();
+  // Some stretches have more keys in the top than beneath it, and others fewer.
+  std::vector<Command> changes;
+  for (int i = 0; i < 700; i += i / 100 % 2 == 0 ? 1 : 35) {
+    changes.push_back(i % 14 == 0 ? Command{"DEL", key(i)} : Command{"SET", key(i), "w"});
+    i % 14 == 0 ? void(live.erase(key(i))) : void(live.insert(key(i)));
+  }
+  Send(changes);
+  for (const char* count : {"1", "7", "100", "5000"}) {
+    std::vector<std::string> listed;
+    std::string cursor = "0";
+    do {
+      const probe::Reply page = client.Call("write-1", {"SCAN", cursor, "COUNT", count});
+      cursor = page.items.at(0).text;
+      for (const probe::Reply& item : page.items.at(1).items) listed.push_back(item.text);
+    } while (cursor != "0");
+    EXPECT_THAT(listed, testing::ElementsAreArray(live)) << count;
+  }
+  EXPECT_GT(world.counter("top.scan_bundled"), 100U);
+}
+
 TEST_F(ReadsAcrossShards, AMeterWithALargeValueIsOnlyPartlyBundled) {
   const std::string large = Noise(20 * kKiB);
   ASSERT_EQ(Call({"MSET", "{k}a", "1", "{k}b", large, "{k}c", "2"}), "OK");

@@ -27,6 +27,7 @@ constexpr Duration kAskOthersAfter = 100ms;
 // A range proves too long for the loop only after up to a millisecond there. Past this many, the turn's others go
 // straight to the workers.
 constexpr size_t kMostLongRanges = 8;
+constexpr uint32_t kMostKeysOnLoop = 1500;  // A longer page of SCAN would nearly always prove too long.
 
 bool NeedsDisk(const Result<Answer>& answer) { return !answer && answer.error().code == Code::kWouldBlock; }
 bool IsDiskFault(const Error& error) { return error.code == Code::kCorrupt || error.code == Code::kIo; }
@@ -228,7 +229,8 @@ std::vector<ReadServer::ColdSearch> ReadServer::ReadFromMemory(Request& request)
 }
 
 Result<Answer> ReadServer::TryOnLoop(const Tree& tree, const Query& query, Io io) {
-  if (query.range && long_ranges_ >= kMostLongRanges) return Fail(Code::kWouldBlock, {});
+  const bool long_walk = query.range && query.range->end.empty() && query.bundles && query.limit > kMostKeysOnLoop;
+  if (long_walk || (query.range && long_ranges_ >= kMostLongRanges)) return Fail(Code::kWouldBlock, {});
   Result<Answer> answer = tree.Read(query, io);
   if (query.range && NeedsDisk(answer) && io.misses->pending() == 0) {
     runtime_.Count("deep.long_ranges_tried");

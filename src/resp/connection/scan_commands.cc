@@ -5,10 +5,12 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/bulk.h"
 #include "base/slot.h"
 #include "resp/commands/cell.h"
 #include "resp/connection/count_prefix.h"
 #include "resp/protocol/glob.h"
+#include "store/bundle.h"
 #include "store/key.h"
 #include "store/steps.h"
 
@@ -188,18 +190,24 @@ class Walk : public Job {
   Outcome Run(std::span<const Row> rows, std::vector<Mutation>& /*changes*/) override {
     const Row* stop = !rows.empty() && rows.back().stops ? &rows.back() : nullptr;
     if (stop != nullptr) rows = rows.first(rows.size() - 1);
-    const bool full = rows.size() == page();
+    size_t count = 0;
+    for (const Row& row : rows) count += std::max<size_t>(row.bundled, 1);
+    const bool full = count == page();
     size_t seen = 0;
-    while (seen < rows.size() && wanted_ > 0) {
-      const Sighting sighting = Visit(rows[seen++]);
-      if (sighting == Sighting::kMiss && misses_ < kFreeMisses) {
-        ++misses_;
-      } else {
-        wanted_ = sighting == Sighting::kLast ? 0 : wanted_ - 1;
-      }
+    std::string_view last;
+    Row bundled{.live = true};
+    for (auto row = rows.begin(); row != rows.end() && wanted_ > 0; ++row) {
+      const auto take = [&](std::string_view key) {
+        ++seen;
+        last = key;
+        if (row->bundled > 0) bundled.key = key;
+        Note(Visit(row->bundled > 0 ? bundled : *row));
+        return wanted_ > 0;
+      };
+      row->bundled > 0 ? VisitKeys(*row, take) : void(take(row->key));
     }
-    if (full || seen < rows.size()) {
-      place_.from = Successor(rows[seen - 1].key);
+    if (full || seen < count) {
+      place_.from = Successor(last);
     } else if (stop != nullptr) {
       place_.from = stop->key;
       if (Pauses()) wanted_ = 0;
@@ -234,6 +242,14 @@ class Walk : public Job {
     // The more keys it has passed over, the more it expects to.
     const uint64_t expected_misses = std::min(8 * misses_, kFreeMisses - misses_);
     return static_cast<uint32_t>(std::min(wanted_ + expected_misses, kMaxPageKeys));
+  }
+
+  void Note(Sighting sighting) {
+    if (sighting == Sighting::kMiss && misses_ < kFreeMisses) {
+      ++misses_;
+    } else {
+      wanted_ = sighting == Sighting::kLast ? 0 : wanted_ - 1;
+    }
   }
 
   void EndShard() { place_ = {static_cast<ShardId>(place_.shard + 1)}; }
@@ -283,7 +299,7 @@ class ScanJob final : public Walk {
   Query MakeQuery() const override {
     Query query = Walk::MakeQuery();
     query.with_deletions = exports();
-    query.keys_only = !exports();
+    query.keys_only = query.bundles = !exports();
     return query;
   }
 
@@ -300,7 +316,12 @@ class ScanJob final : public Walk {
   Sighting Visit(const Row& row) override {
     const bool matches =
         (row.live || row.version) && listing_.slots.Has(row.key) && GlobMatches(listing_.pattern, row.key);
-    if (matches) value_bytes_ += rows_.emplace_back(row).value.size();
+    if (matches && exports()) value_bytes_ += rows_.emplace_back(row).value.size();
+    if (matches && !exports()) {
+      char* const start = keys_.Room(row.key.size() + kFraming);
+      keys_.Advance(PutBulk(start, row.key) - start);
+      ++key_count_;
+    }
     steps_ += row.key.size() * listing_.pattern.size();
     if (steps_ >= kMaxMatchSteps || value_bytes_ >= kMaxPageValueBytes) return Sighting::kLast;
     return matches ? Sighting::kHit : Sighting::kMiss;
@@ -314,10 +335,10 @@ class ScanJob final : public Walk {
     } else {
       ReplyPlace(rest, reply);
     }
-    reply.Array(rows_.size() * (exports() ? 4 : 1));
+    reply.Array(4 * rows_.size() + std::exchange(key_count_, 0));
+    reply.Encoded(std::exchange(keys_, {}).view());
     for (const Row& row : std::exchange(rows_, {})) {
       reply.Bulk(row.key);
-      if (!exports()) continue;
       row.live ? reply.Bulk(row.value) : reply.Null();
       ReplyVersion(row.version, reply);
       reply.Integer(row.live ? static_cast<int64_t>(row.expires_at) : 0);
@@ -326,7 +347,9 @@ class ScanJob final : public Walk {
 
   Listing listing_;
   std::optional<Slot> only_slot_;
-  std::vector<Row> rows_;
+  std::vector<Row> rows_;  // Of an export.
+  Buffer keys_;            // Otherwise, as the reply has them.
+  size_t key_count_ = 0;
   uint64_t value_bytes_ = 0;
   uint64_t steps_ = 0;
 };
@@ -371,6 +394,7 @@ class Count final : public Walk {
       if (count->total_) return done(*count->total_);
       count->rounds_[*count->shard()] = count->round_;
       Query query = count->MakeQuery();
+      query.bundles = true;
       context.backend.Read(
           *count->shard(), std::move(query), count->read_mode,
           context.census.life().Bind([count, &context, done = std::move(done)](const Result<Answer>& page) mutable {

@@ -56,6 +56,7 @@ bool GlobMatches(std::string_view pattern, std::string_view text, uint64_t& step
   for (size_t next = 0; next < text.size(); ++steps) {
     if (pattern.starts_with('*')) {
       Take(pattern);
+      if (pattern.empty()) return true;
       after_star = pattern;
       star_end = next;
     } else if (!pattern.empty() && TakeElement(pattern, static_cast<uint8_t>(text[next]), steps)) {

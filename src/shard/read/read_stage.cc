@@ -154,8 +154,7 @@ std::span<StagedRead* const> ReadStage::SeekGroup(std::span<StagedRead* const> r
 }
 
 void ReadStage::Confirm(StagedRead& read) {
-  const Leader* leader = read.shard().leader();
-  const std::optional<NodeId> partner = leader != nullptr ? leader->EchoPartner() : std::nullopt;
+  const std::optional<NodeId> partner = read.shard().EchoPartner();
   if (!partner) return read.AwaitShardsConfirmation();
   auto round = std::ranges::find(rounds_, *partner, &Round::partner);
   if (round == rounds_.end()) {

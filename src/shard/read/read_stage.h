@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "deep/read/key_batch.h"
-#include "log/replication/leader.h"
+#include "log/replication/read_index.h"
 #include "shard/read/read_queue.h"
 #include "top/memory_search.h"
 #include "top/top.h"
@@ -32,8 +32,10 @@ class ReadStage {
     // Null unless a read that has arrived may be answered from it now, once it is confirmed at `position`.
     virtual Top* TopToRead(LogIndex position) = 0;
     virtual ReadQueue& read_queue() = 0;
-    // Of an owner that serves.
-    virtual const Leader* leader() { return nullptr; }
+    // As the leader has them, on an owner that serves.
+    virtual std::optional<NodeId> EchoPartner() { return std::nullopt; }
+    virtual bool LeaseLasts() { return false; }
+    virtual bool IsConfirmedBy(const ReadIndex::Echo& /*echo*/) { return false; }
   };
   // A backup's answers before it returns.
   using AskDeep = Callback<std::span<deep::KeyAsker* const>>;

@@ -92,9 +92,8 @@ void StagedRead::AwaitShardsConfirmation() {
 
 void StagedRead::OnEcho(const ReadIndex::Echo* echo, bool& leased) {
   if (ended() || !in_its_epoch()) return OnUnconfirmed(nullptr);
-  const Leader* leader = echo != nullptr ? shard_->leader() : nullptr;
-  leased = leased || (leader != nullptr && leader->lease_lasts());
-  const bool stands = leader != nullptr && leased && leader->IsConfirmedBy(*echo);
+  leased = leased || (echo != nullptr && shard_->LeaseLasts());
+  const bool stands = echo != nullptr && leased && shard_->IsConfirmedBy(*echo);
   stands ? OnConfirmed(ask.newest) : AwaitShardsConfirmation();
 }
 

@@ -108,7 +108,13 @@ class OwnedShard final : ReadStage::Shard, ReadQueue::Host, WriteQueue::Source {
     return readable() && !restore_desk_.refuses_reads() ? top_->Show(commit_) : nullptr;
   }
   ReadQueue& read_queue() override { return read_queue_; }
-  const Leader* leader() override { return log_.serving(); }
+  std::optional<NodeId> EchoPartner() override {
+    return log_.serving() != nullptr ? log_.serving()->EchoPartner() : std::nullopt;
+  }
+  bool LeaseLasts() override { return log_.serving() != nullptr && log_.serving()->lease_lasts(); }
+  bool IsConfirmedBy(const ReadIndex::Echo& echo) override {
+    return log_.serving() != nullptr && log_.serving()->IsConfirmedBy(echo);
+  }
   void AskForConfirmation() override;
   bool Fetch(const ReadQueue::Read& read, AnswerCallback done) override;
   bool FetchFromBackup(Leader& leader, const ReadQueue::Read& read, AnswerCallback done);
