@@ -16,7 +16,7 @@ include(cmake/parts.cmake)
 # Each folder of src/ and of src/tools/ is one part. A part may use only the parts named after it, and theirs.
 tercet_part(base)
 set_source_files_properties(src/base/version.cc PROPERTIES COMPILE_DEFINITIONS TERCET_VERSION="${PROJECT_VERSION}")
-set_source_files_properties(src/base/hash_avx2.cc PROPERTIES COMPILE_OPTIONS -mavx2)
+set_source_files_properties(src/base/hash_avx2.cc PROPERTIES COMPILE_OPTIONS "-mavx2;-O3")
 tercet_part(runtime base)
 tercet_part(posix runtime)
 tercet_part(sim runtime)

@@ -23,6 +23,9 @@ Compressor::Compressor() : state_(sizeof(LZ4_stream_t) / sizeof(uint64_t)) {
 }
 
 size_t Compressor::Compress(std::string_view raw, char* out) {
+  // Telling the table's stale entries apart takes a branch that can't be foreseen. From here on, clearing costs less.
+  constexpr size_t kLeastClearedBytes = 1200;
+  if (raw.size() >= kLeastClearedBytes) LZ4_initStream(state_.data(), sizeof(LZ4_stream_t));
   const size_t used = LZ4_compress_fast_extState_fastReset(state_.data(), raw.data(), out, static_cast<int>(raw.size()),
                                                            static_cast<int>(CompressionRoom(raw.size())), 1);
   return IfWorthIt(used, raw.size());

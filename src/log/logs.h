@@ -31,15 +31,20 @@ class Logs {
   bool serves(ShardId shard) const { return context_.tracks[shard].serves(); }
   LogIndex last(ShardId shard) const { return context_.tracks[shard].last; }
   // As Sequencer::AppendWrites.
-  const Record& AppendWrites(ShardId shard, std::string_view batch, bool pack, std::string_view receipts) {
-    return sequencer_.AppendWrites(shard, batch, pack, receipts);
+  const Record& AppendWrites(ShardId shard, std::string_view batch, bool pack, std::string_view receipts,
+                             std::shared_ptr<const void> keeper = nullptr) {
+    return sequencer_.AppendWrites(shard, batch, pack, receipts, std::move(keeper));
   }
   // The records that `work` appends are synced at this pace, here and by their partners.
   template <class Work>
   void AtPace(SyncPace pace, const Work& work) {
     outbox_.SetPace(pace);
-    store_.wal().AtPace(pace, work);
+    store_.wal().AtPaceOf(context_.peers.self().node, pace, work);
     outbox_.SetPace(SyncPace::kNow);
+  }
+  // As Sequencer::InOrderOfFollowers.
+  std::span<const ShardId> InOrderOfFollowers(std::span<const ShardId> shards) {
+    return sequencer_.InOrderOfFollowers(shards);
   }
   // Calls `visit` for each item, in groups for which all that an append needs has been fetched from memory together.
   template <class Item, class ShardOf, class Visit>

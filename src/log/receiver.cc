@@ -28,7 +28,7 @@ void Receiver::OnRecords(const Process& from, const LogFrame& frame) {
     if (step <= 2 && track.votes()) context_.store.Prefetch(shard, step - 1);
     track.PrefetchConsumer(step - 1);
   };
-  context_.store.wal().AtPace(frame.pace(), [&] {
+  context_.store.wal().AtPaceOf(from.node, frame.pace(), [&] {
     InStages(std::span(arrivals_), 1 + LogProgress::kConsumerSteps, fetch,
              [&](Arrival& arrival) { Take(from, arrival); });
   });

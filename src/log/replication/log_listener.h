@@ -31,7 +31,7 @@ class LogListener {
   // An opening's checkpoint has got a new mark of a salvage, so its manifest needs one too.
   virtual void MarkManifest(Checkpoint& /*checkpoint*/, Waiver /*waiver*/) {}
   // Brings what OnCommitted needs towards the processor, one pointer further with each step from 0.
-  static constexpr int kPrefetchSteps = 2;
+  static constexpr int kPrefetchSteps = 3;
   virtual void Prefetch(ShardId /*shard*/, int /*step*/) {}
   // The controller should hear of a change at once.
   virtual void OnNews() = 0;

@@ -20,6 +20,7 @@ struct ReplicaSet {
   Outbox::Queue* partner = nullptr;  // The first member that makes two copies with the owner.
   Outbox::Queue* spare = nullptr;    // The third member, if there is one.
   std::vector<Outbox::Queue*> voteless;
+  uint32_t number = 0;
 };
 
 // A record that its owner has yet to commit.

@@ -1,12 +1,11 @@
 #include "log/replication/outbox.h"
 
-#include "base/prefetch.h"
-
 namespace tercet {
 namespace {
 
 constexpr size_t kFrameBytes = 1 * kMiB;
-constexpr size_t kLeastSharedBytes = 1 * kKiB;
+// A smaller piece would keep too large a block alive.
+constexpr size_t kLeastSharedBytes = 2 * kKiB;
 // What may wait leaves at the slow beat, or once there is this much. On a quiet link it does not wait at all.
 constexpr size_t kCompanyBytes = 256 * kKiB;
 
@@ -46,12 +45,12 @@ void Outbox::Send(Queue& queue, const Record& record, const Progress& progress, 
     return detours_.Send(queue.to_, record, progress, large);
   }
   if (queue.record_bytes_ + bytes.size() > kFrameBytes) Flush(queue);
-  if (bytes.size() < kLeastSharedBytes) {
-    queue.run_.append(bytes.view());
-    PrefetchAhead(queue.run_.data() + queue.run_.size(), bytes.size());
+  if (record.Follows(queue.piece_.data() + queue.piece_.size())) {
+    queue.piece_ = {queue.piece_.data(), queue.piece_.size() + bytes.size()};
   } else {
-    EndRun(queue);
-    queue.frame_.records.push_back(bytes);
+    EndPiece(queue);
+    queue.block_ = bytes;
+    queue.piece_ = bytes.view();
   }
   PutVarint(queue.frame_.positions, progress.commit);
   PutVarint(queue.frame_.positions, progress.covered);
@@ -120,6 +119,17 @@ void Outbox::FlushUpTo(Priority priority) {
   });
 }
 
+void Outbox::EndPiece(Queue& queue) {
+  const std::string_view piece = std::exchange(queue.piece_, {});
+  if (piece.size() < kLeastSharedBytes) {
+    queue.run_.append(piece);
+  } else {
+    EndRun(queue);
+    queue.frame_.records.push_back(queue.block_.Share(piece));
+  }
+  queue.block_ = {};
+}
+
 // The buffer stays, since it is likelier to be in the processor's cache than a new one.
 void Outbox::EndRun(Queue& queue) {
   if (!queue.run_.empty()) queue.frame_.records.push_back(Bytes::Copy(queue.run_));
@@ -127,6 +137,7 @@ void Outbox::EndRun(Queue& queue) {
 }
 
 void Outbox::Flush(Queue& queue) {
+  EndPiece(queue);
   EndRun(queue);
   LogFrame frame = std::exchange(queue.frame_, {});
   frame.early = queue.pace_ == SyncPace::kLate;

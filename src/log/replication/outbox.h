@@ -28,7 +28,9 @@ class Outbox {
 
     NodeId to_{};
     LogFrame frame_;
-    std::string run_;  // Small records, back to back.
+    std::string run_;         // Copies of records that would be small pieces. They follow those of the frame.
+    std::string_view piece_;  // Records that lie back to back in `block_`. They follow those.
+    Bytes block_;
     size_t record_bytes_ = 0;
     std::optional<Priority> priority_;  // Of its most urgent message.
     SyncPace pace_ = SyncPace::kLate;   // Of its most urgent record.
@@ -53,6 +55,7 @@ class Outbox {
   const Detours& detours() const { return detours_; }
 
  private:
+  static void EndPiece(Queue& queue);
   static void EndRun(Queue& queue);
   void Note(Queue& queue, Priority priority);
   void FlushUpTo(Priority priority);

@@ -1,5 +1,7 @@
 #include "log/replication/sequencer.h"
 
+#include <boost/sort/pdqsort/pdqsort.hpp>
+
 #include "cluster/copies.h"
 #include "log/replication/leader.h"
 #include "log/replication/stages.h"
@@ -28,7 +30,8 @@ std::shared_ptr<const ReplicaSet> Sequencer::ReplicaSetOf(const Placement& place
   if (auto replica_set = known.lock()) return replica_set;
 
   TERCET_CHECK(placement.members.size() <= ReplicaSet::kMostMembers);
-  const auto replica_set = std::make_shared<ReplicaSet>(ReplicaSet{.members = placement.members});
+  const auto replica_set =
+      std::make_shared<ReplicaSet>(ReplicaSet{.members = placement.members, .number = ++replica_sets_made_});
   for (const Process& member : std::span(placement.members).subspan(1)) {
     const bool suits = replica_set->partner == nullptr && AreTwoCopies(placement.owner(), member, placement.members);
     (suits || replica_set->spare != nullptr ? replica_set->partner : replica_set->spare) =
@@ -45,11 +48,24 @@ void Sequencer::Send(const LogProgress& progress, Outbox::Queue& to, const Recor
   context_.outbox.Send(to, record, {progress.lead.commit, progress.lead.covered}, priority);
 }
 
-const Record& Sequencer::AppendWrites(ShardId shard, std::string_view batch, bool pack, std::string_view receipts) {
+std::span<const ShardId> Sequencer::InOrderOfFollowers(std::span<const ShardId> shards) {
+  ranks_.clear();
+  for (const ShardId shard : shards) {
+    const LogProgress::Lead& lead = context_.tracks[shard].lead;
+    ranks_.push_back(uint64_t{lead.leader != nullptr ? lead.replica_set->number : 0} * kSlotCount + shard);
+  }
+  boost::sort::pdqsort_branchless(ranks_.begin(), ranks_.end());
+  ordered_.clear();
+  for (const uint64_t rank : ranks_) ordered_.push_back(static_cast<ShardId>(rank % kSlotCount));
+  return ordered_;
+}
+
+const Record& Sequencer::AppendWrites(ShardId shard, std::string_view batch, bool pack, std::string_view receipts,
+                                      std::shared_ptr<const void> keeper) {
   const LogProgress& progress = context_.tracks[shard];
   TERCET_CHECK(progress.serves());
   if (seconds_.on()) MarkSecond(shard, SecondMarker::Occasion::kWrites);
-  return Append(maker_.Make(batch, pack, shard, progress.epoch, progress.last + 1, receipts));
+  return Append(maker_.Make(batch, pack, shard, progress.epoch, progress.last + 1, receipts, std::move(keeper)));
 }
 
 void Sequencer::MarkSecond(ShardId shard, SecondMarker::Occasion occasion) {
@@ -118,7 +134,7 @@ void Sequencer::CommitRipe() {
       if (step < LogListener::kPrefetchSteps) listener_.Prefetch(shard, step);
       if (progress.lead.oldest == nullptr) return;
       if (step == 0) PrefetchBytes(progress.lead.oldest, sizeof(Uncommitted));
-      if (step == 1) PrefetchBytes(progress.lead.oldest->record->bytes().data(), 4 * kCacheLineBytes);
+      if (step == 1) PrefetchBytes(progress.lead.oldest->record->bytes().data(), 2 * kCacheLineBytes);
     };
     InStages(std::span(ripe), std::max(LogProgress::kConsumerSteps, LogListener::kPrefetchSteps), fetch,
              [this](ShardId shard) { CommitLeased(shard); });

@@ -24,8 +24,12 @@ class Sequencer {
   // Requires: the node leads the shard, and the record is its next. The result lasts until it has committed, or the
   // epoch has ended.
   const Record& Append(Record record);
-  // The same for a copy of `batch`, which is compressed if `pack` is set. Requires: the shard serves.
-  const Record& AppendWrites(ShardId shard, std::string_view batch, bool pack, std::string_view receipts = {});
+  // The same for the record that RecordMaker::Make makes of these. Requires: the shard serves.
+  const Record& AppendWrites(ShardId shard, std::string_view batch, bool pack, std::string_view receipts = {},
+                             std::shared_ptr<const void> keeper = nullptr);
+  // Puts shards with the same followers together. Records that are appended in this order lie back to back in memory,
+  // and so go into each frame as one piece. The result lasts until the next call.
+  std::span<const ShardId> InOrderOfFollowers(std::span<const ShardId> shards);
   // While the archive is on, appends the record that begins a second, if the shard serves and one is due.
   void MarkSecond(ShardId shard, SecondMarker::Occasion occasion);
   SecondMarker& seconds() { return seconds_; }
@@ -55,6 +59,9 @@ class Sequencer {
   std::vector<ShardId> ripe_;    // Two members have synced more than these have committed.
   // By members and backups.
   std::map<std::pair<std::vector<Process>, std::vector<Process>>, std::weak_ptr<const ReplicaSet>> replica_sets_;
+  uint32_t replica_sets_made_ = 0;
+  std::vector<uint64_t> ranks_;
+  std::vector<ShardId> ordered_;
   size_t replica_sets_in_use_ = 0;  // When they were last counted.
 };
 

@@ -15,24 +15,31 @@ namespace tercet {
 // that one's reads may hang.
 class LastRecords {
  public:
-  // Requires: locations rise.
-  void Add(Location location, std::string_view record) {
-    if (record.size() > kHalfBytes) return;
-    if (halves_[0].bytes.size() + record.size() > kHalfBytes) {
+  void Add(const Chunk& chunk) {
+    const std::string_view end = chunk.unfinished().substr(chunk.size() - std::min(chunk.size(), kHalfBytes));
+    if (halves_[0].bytes.size() + end.size() > kHalfBytes) {
       std::swap(halves_[0], halves_[1]);
       halves_[0].bytes.clear();
-      halves_[0].starts.clear();
+      halves_[0].pieces.clear();
     }
-    halves_[0].starts.emplace_back(location, halves_[0].bytes.size());
-    halves_[0].bytes += record;
+    const auto offset = static_cast<uint32_t>(chunk.offset() + chunk.size() - end.size());
+    halves_[0].pieces.push_back({chunk.segment(), offset, static_cast<uint32_t>(end.size())});
+    halves_[0].bytes += end;
   }
 
   std::optional<Record> Find(Location location) const {
+    // A record that ends with its sector's payload is followed by a stamp, which its chunk includes too.
+    const size_t end = OffsetAfter(location.offset, location.bytes);
     for (const Half& half : halves_) {
-      const auto found = std::ranges::lower_bound(half.starts, location, {}, &Start::first);
-      if (found == half.starts.end() || found->first != location) continue;
-      if (auto record = Record::Parse(Bytes(half.bytes.substr(found->second, location.bytes))))
-        return std::move(*record);
+      std::string_view rest = half.bytes;
+      for (const Location& piece : half.pieces) {
+        if (piece.segment == location.segment && piece.offset <= location.offset && end <= piece.offset + piece.bytes) {
+          const std::string_view raw = rest.substr(location.offset - piece.offset);
+          auto record = Record::Parse(Bytes(PayloadOf(raw, location.offset, location.bytes)));
+          return record ? std::optional(std::move(*record)) : std::nullopt;
+        }
+        rest.remove_prefix(piece.bytes);
+      }
     }
     return std::nullopt;
   }
@@ -40,10 +47,9 @@ class LastRecords {
  private:
   static constexpr size_t kHalfBytes = 512 * kKiB;
 
-  using Start = std::pair<Location, uint32_t>;
   struct Half {
     std::string bytes;
-    std::vector<Start> starts;
+    std::vector<Location> pieces;  // Where those lie in the log.
   };
 
   std::array<Half, 2> halves_;  // The first is being filled.

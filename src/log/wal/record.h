@@ -49,6 +49,7 @@ class Record {
   RecordKind kind() const { return header_.kind == RecordKind::kPacked ? RecordKind::kWrites : header_.kind; }
   Epoch epoch() const { return header_.epoch; }
   LogIndex index() const { return header_.index; }
+  bool packed() const { return header_.kind == RecordKind::kPacked; }
   const Bytes& bytes() const { return bytes_; }
   Bytes body() const { return bytes_.Slice(sizeof(RecordHeader)); }
   // The mutations; none for other kinds. The first call expands them, so a standby never does.
@@ -58,6 +59,8 @@ class Record {
   // Saves batch() its allocation. The record must then not be used once `scratch` has changed.
   void ExpandInto(Buffer& scratch);
 
+  // Whether its bytes go on from `end`, in a buffer that has bytes before that too.
+  bool Follows(const char* end) const { return inside_block_ && bytes_.data() == end; }
   // A copy that does not keep a larger buffer alive.
   Record Detached() const { return {header_, Bytes::Copy(bytes_.view())}; }
   // A copy that keeps `buffer` alive. Requires: the record lies in it.
@@ -78,6 +81,7 @@ class Record {
   RecordHeader header_;
   Bytes bytes_;
   mutable Bytes expanded_;
+  bool inside_block_ = false;
 };
 
 // Where the log ended that a salvage went on from, which was meant to lose nothing.

@@ -49,6 +49,8 @@ class Chunk {
   SegmentId segment() const { return segment_; }
   uint32_t offset() const { return offset_; }
   uint32_t end_offset() const;
+  // What has been added, with gaps for the header and the stamps.
+  std::string_view unfinished() const { return {buffer_.get(), size_}; }
   // Requires: it is finished.
   std::string_view first_sector() const { return {buffer_.get(), kDiskSectorBytes}; }
 

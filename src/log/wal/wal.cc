@@ -28,6 +28,8 @@ constexpr size_t kLeastFreeSegments = 4;
 constexpr uint64_t kRemovedBytesPerSecond = 64 * kMiB;
 // For this long after a beat, the log waits for what other nodes have sent at it.
 constexpr Duration kGathering = 1ms;
+// It waits this long for a flush that it expects. A sync without it would hold up the next by about as much.
+constexpr Duration kLongestGathering = 1500us;
 // A member that syncs at each slow beat is not quiet.
 constexpr Duration kQuietAfter = 2 * kSlowBeat;
 
@@ -210,9 +212,7 @@ Location Wal::Append(std::string_view record) {
   RequestFlush();
   segments_.rbegin()->second.live_bytes += record.size();
   room_.spendable_bytes -= std::min<uint64_t>(room_.spendable_bytes, record.size());
-  const Location location = open_->Add(record);
-  last_records_.Add(location, record);
-  return location;
+  return open_->Add(record);
 }
 
 void Wal::AfterSync(Task task) {
@@ -226,24 +226,29 @@ void Wal::AfterSync(Task task) {
   }
 }
 
+void Wal::GatherStreams(NodeId arrived) {
+  const Instant now = runtime_.Now();
+  arrivals_.Note(arrived, now);
+  if (due_ || open_->empty()) return;
+  if (!gathering_since_) gathering_since_ = now;
+  const Instant until = *gathering_since_ + kLongestGathering;
+  const Duration left = std::max(kGathering - SinceBeat(runtime_, kFlushBeat),
+                                 arrivals_.AnyExpected(now, until) ? until - now : Duration());
+  if (left <= Duration()) return RequestFlush();
+  gathering_.Reset();
+  runtime_.After(left, gathering_.Bind([this] { RequestFlush(); }));
+}
+
 void Wal::RequestFlush() {
-  const auto then_flush = [this](bool& waiting) {
-    waiting = true;
-    return life_.Bind([this, &waiting] {
-      waiting = false;
+  const SyncPace pace = due_ || open_->size() >= kAmpleChunkBytes ? SyncPace::kNow : pace_;
+  if (pace == SyncPace::kLate && !std::exchange(beat_set_, true)) {
+    auto at_beat = life_.Bind([this] {
+      beat_set_ = false;
       RequestFlush();
     });
-  };
-  const SyncPace pace = due_ || open_->size() >= kAmpleChunkBytes ? SyncPace::kNow : pace_;
-  if (pace == SyncPace::kLate) {
-    if (!beat_set_) AtNextBeat(runtime_, kSlowBeat, then_flush(beat_set_), kFlushBeat + kGathering);
-    return;
+    AtNextBeat(runtime_, kSlowBeat, std::move(at_beat), kFlushBeat + kGathering);
   }
-  if (pace == SyncPace::kStream) {
-    if (gathering_) return;
-    const Duration left = kGathering - SinceBeat(runtime_, kFlushBeat);
-    if (left > Duration()) return runtime_.After(left, then_flush(gathering_));
-  }
+  if (pace != SyncPace::kNow) return;
   due_ = true;
   flush_.Request();
 }
@@ -251,6 +256,8 @@ void Wal::RequestFlush() {
 void Wal::Flush() {
   if (writing_ || closed_ || !std::exchange(due_, false) || open_->empty()) return;
   writing_ = true;
+  if (std::exchange(gathering_since_, std::nullopt)) gathering_.Reset();
+  last_records_.Add(*open_);
   std::swap(open_, spare_);
   std::swap(after_open_, after_writing_);
   segments_.at(spare_->segment()).end = spare_->end_offset();

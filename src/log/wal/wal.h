@@ -12,6 +12,7 @@
 #include "log/wal/segment.h"
 #include "log/wal/segment_list.h"
 #include "log/wal/segment_loader.h"
+#include "log/wal/stream_arrivals.h"
 #include "log/wal/sync_watermark.h"
 #include "runtime/schedule.h"
 
@@ -51,6 +52,12 @@ class Wal {
     const SyncPace before = std::exchange(pace_, pace);
     work();
     pace_ = before;
+  }
+  // The same for a flush of this owner. Only this takes kStream.
+  template <class Work>
+  void AtPaceOf(NodeId owner, SyncPace pace, const Work& work) {
+    AtPace(pace, work);
+    if (pace == SyncPace::kStream) GatherStreams(owner);
   }
   // Runs `task` once all that has been appended so far is synced.
   void AfterSync(Task task);
@@ -116,6 +123,7 @@ class Wal {
   struct Writer;
 
   void StartChunk(SegmentId segment, uint32_t offset);
+  void GatherStreams(NodeId arrived);
   void RequestFlush();
   void Flush();
   void Write(SegmentId reused);
@@ -147,7 +155,8 @@ class Wal {
   uint32_t previous_end_ = 0;
   SyncPace pace_ = SyncPace::kNow;
   bool due_ = false;  // Someone is waiting for the open chunk.
-  bool gathering_ = false;
+  StreamArrivals arrivals_;
+  std::optional<Instant> gathering_since_;  // When the open chunk got its first flush of a stream.
   bool beat_set_ = false;
   bool writing_ = false;
   bool full_ = false;
@@ -175,6 +184,7 @@ class Wal {
   Deferred flush_;
   Deferred retire_;
   Ticker ticker_;
+  Lifetime gathering_;
   Lifetime life_;
 };
 

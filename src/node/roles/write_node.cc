@@ -242,7 +242,7 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
     if (!waiting_.empty()) advance_.Request();
   }
   void Prefetch(ShardId shard, int step) override {
-    if (step == 0) PrefetchLine(&open_.line(shard));
+    open_.Prefetch(shard, step);
     if (const OwnedShard* owned = shards_.Find(shard)) owned->PrefetchForRecord(step);
   }
   void OnFollowing(ShardId shard) override {
@@ -319,7 +319,8 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
     tops_.scan_pace().OnWrites();
     stage_.Advance();
     logs_.AtPace(group_commit_.stream() ? SyncPace::kStream : SyncPace::kNow, [&] {
-      logs_.ForEachWarm(open_.shards(), std::identity(), [this](ShardId shard) { Of(shard).batches().Flush(); });
+      logs_.ForEachWarm(logs_.InOrderOfFollowers(open_.shards()), std::identity(),
+                        [this](ShardId shard) { Of(shard).batches().Flush(); });
       if (group_commit_.stream()) logs_.store().wal().AfterSync(group_commit_.WhenLogged());
     });
     open_.CloseAll();

@@ -25,19 +25,20 @@ void Batches::Stamp(const ShardTime& time) {
   }
 }
 
-OpenBatch* Batches::Unflushed() const {
-  OpenBatch* open = context_.open.Find(shard_);
-  return open != nullptr && (!open->tickets.empty() || !open->entries().empty() || stamp_ != ShardTime()) ? open
-                                                                                                          : nullptr;
+Batch* Batches::Unflushed() const {
+  Batch* open = context_.open.Find(shard_);
+  return open != nullptr && (!open->tickets.empty() || !open->open_entries().empty() || stamp_ != ShardTime())
+             ? open
+             : nullptr;
 }
 
 uint64_t Batches::uncommitted_bytes() const {
-  const OpenBatch* open = context_.open.Find(shard_);
-  return logged_bytes_ + (open != nullptr ? open->entries().size() : 0);
+  const Batch* open = context_.open.Find(shard_);
+  return logged_bytes_ + (open != nullptr ? open->open_entries().size() : 0);
 }
 
 void Batches::Flush() {
-  OpenBatch* open = Unflushed();
+  Batch* open = Unflushed();
   if (open == nullptr) return;
   TERCET_CHECK(context_.logs.serves(shard_));
   ++flushed_;
@@ -47,7 +48,7 @@ void Batches::Flush() {
     context_.node.runtime.Count("time.stamps");
   }
   const std::string_view whole = open->Stamped(stamp);
-  const uint32_t keys = context_.open.line(shard_).usual_keys = open->index.size();
+  const uint32_t keys = open->index.size();
   // Large values are compressed already, so a batch that is mostly theirs is left alone.
   const bool pack =
       whole.size() >= kLeastPackedBytes && whole.size() < keys * context_.node.settings.large_value_bytes / 2;
@@ -55,28 +56,30 @@ void Batches::Flush() {
   const size_t room = context_.node.out_of_room() ? 0 : kMostRecordBytes - std::min(kMostRecordBytes, whole.size());
   const std::string_view receipts =
       context_.outcomes.listener().ReceiptsOf({open->tickets.data(), open->tickets.size()}, room);
-  const Record& record = context_.logs.AppendWrites(shard_, whole, pack, receipts);
-  in_log_.push_back({.record = record,
-                     .entries = record.batch().substr(stamp.size()),
-                     .opened = context_.group_commit.began(),
-                     .timed_from = context_.group_commit.timed_from(),
-                     .tickets = std::move(open->tickets),
-                     .index = std::move(open->index),
-                     .timed = std::exchange(timed_, false),
-                     .dated = std::exchange(context_.open.line(shard_).dated, false)});
-  logged_bytes_ += whole.size() - stamp.size();
-  open->Clear();
+  // Stamps alone do not lie in the batch, but are too few to be packed.
+  const Record& record =
+      context_.logs.AppendWrites(shard_, whole, pack, receipts, pack ? context_.open.Share(shard_) : nullptr);
+  open->logged = {.epoch = record.epoch(),
+                  .index = record.index(),
+                  .whole = record.batch(),
+                  .entries = record.batch().substr(stamp.size()),
+                  .opened = context_.group_commit.began(),
+                  .timed_from = context_.group_commit.timed_from(),
+                  .timed = std::exchange(timed_, false),
+                  .dated = std::exchange(context_.open.line(shard_).dated, false)};
+  logged_bytes_ += open->logged.entries.size();
+  in_log_.push_back(context_.open.Take(shard_, record.packed()));
   context_.group_commit.OnAppended();
 }
 
 std::optional<Batches::Uncommitted> Batches::Find(std::string_view key, uint64_t hash) {
-  if (OpenBatch* open = context_.open.Find(shard_)) {
-    if (const auto entry = open->index.Find(open->entries(), key, hash))
+  if (Batch* open = context_.open.Find(shard_)) {
+    if (const auto entry = open->index.Find(open->open_entries(), key, hash))
       return Uncommitted{entry->state, in_log_.empty()};
   }
   for (size_t i = flushed_ - settled_; i-- > 0;) {
-    Batch& batch = in_log_[i];
-    if (const auto entry = batch.index.Find(batch.entries, key, hash)) return Uncommitted{entry->state, i == 0};
+    Batch& batch = *in_log_[i];
+    if (const auto entry = batch.index.Find(batch.logged.entries, key, hash)) return Uncommitted{entry->state, i == 0};
   }
   return std::nullopt;
 }
@@ -99,29 +102,31 @@ bool Batches::LeavesInDoubt(const Query& query) const {
 void Batches::Doubt(const Batch& batch, uint64_t number) {
   if (!in_doubt()) doubted_slots_.clear();
   given_up_ = std::max(given_up_, number);
-  VisitBatch(batch.entries, kSkipStamps, [this](const Entry& entry) { doubted_slots_.insert(SlotOf(entry.key)); });
+  VisitBatch(batch.logged.entries, kSkipStamps,
+             [this](const Entry& entry) { doubted_slots_.insert(SlotOf(entry.key)); });
 }
 
 void Batches::Settle(const Batch& batch) {
-  TERCET_CHECK(settled_ < flushed_ && batch.entries.size() <= logged_bytes_);
+  TERCET_CHECK(settled_ < flushed_ && batch.logged.entries.size() <= logged_bytes_);
   ++settled_;
-  logged_bytes_ -= batch.entries.size();
-  context_.budget.Settle(batch.entries.size());
+  logged_bytes_ -= batch.logged.entries.size();
+  context_.budget.Settle(batch.logged.entries.size());
   context_.group_commit.OnSettled();
 }
 
 void Batches::OnCommitted(const Record& record) {
-  TERCET_CHECK(!in_log_.empty() && in_log_.front().record.index() == record.index());
-  Batch& batch = in_log_.front();
+  TERCET_CHECK(!in_log_.empty() && in_log_.front()->logged.index == record.index());
+  Batch& batch = *in_log_.front();
   stalled_ = false;
   Settle(batch);
   Acknowledge(batch);
-  context_.traffic.OnCommitted(batch.tickets.size(), batch.timed_from, context_.node.runtime);
+  context_.traffic.OnCommitted(batch.tickets.size(), batch.logged.timed_from, context_.node.runtime);
   writes_ += batch.tickets.size();
-  write_bytes_ += batch.entries.size();
+  write_bytes_ += batch.logged.entries.size();
   context_.totals.writes += batch.tickets.size();
-  context_.totals.write_bytes += batch.entries.size();
-  in_log_.pop_front();
+  context_.totals.write_bytes += batch.logged.entries.size();
+  context_.open.GiveBack(std::move(in_log_.front()));
+  in_log_.erase(in_log_.begin());
   if (!awaited_) return;
   waiting_.Release(settled_);
   awaited_ = !waiting_.empty();
@@ -129,9 +134,10 @@ void Batches::OnCommitted(const Record& record) {
 
 void Batches::OnSealed() {
   Flush();
-  for (Batch& batch : std::exchange(in_log_, {})) {
-    context_.scans.OnLeftInDoubt(shard_, batch.record.batch());
-    Settle(batch);
+  for (std::shared_ptr<Batch>& batch : std::exchange(in_log_, {})) {
+    context_.scans.OnLeftInDoubt(shard_, batch->logged.whole);
+    Settle(*batch);
+    batch->logged.whole = batch->logged.entries = {};
     orphans_.push_back(std::move(batch));
   }
   stamped_ = {};
@@ -141,9 +147,9 @@ void Batches::OnSealed() {
 }
 
 void Batches::Resolve(Epoch successor, const Lineage& lineage) {
-  for (; !orphans_.empty() && orphans_.front().record.epoch() < successor; orphans_.pop_front()) {
-    Batch& batch = orphans_.front();
-    if (!lineage.Includes(batch.record.epoch(), batch.record.index())) {
+  for (; !orphans_.empty() && orphans_.front()->logged.epoch < successor; orphans_.pop_front()) {
+    Batch& batch = *orphans_.front();
+    if (!lineage.Includes(batch.logged.epoch, batch.logged.index)) {
       GiveUp(batch);
       continue;
     }
@@ -154,7 +160,7 @@ void Batches::Resolve(Epoch successor, const Lineage& lineage) {
 
 void Batches::Acknowledge(Batch& batch) {
   if (!context_.fences.MayAcknowledge(shard_)) GiveUp(batch, "the source's lease ran out, so a standby may lack it");
-  context_.outcomes.Succeed(shard_, batch.record.index(), {batch.tickets.data(), batch.tickets.size()});
+  context_.outcomes.Succeed(shard_, batch.logged.index, {batch.tickets.data(), batch.tickets.size()});
 }
 
 void Batches::GiveUp(Batch& batch, std::string_view why) {
@@ -180,27 +186,28 @@ void Batches::AskSuccessor() {
 void Batches::Tick() {
   const Instant now = context_.node.runtime.Now();
   const Duration timeout = context_.node.settings.request_timeout;
-  for (size_t i = 0; i < in_log_.size() && now - in_log_[i].opened > kOverdueAfter; ++i) {
-    if (!in_log_[i].dated) continue;
+  for (size_t i = 0; i < in_log_.size() && now - in_log_[i]->logged.opened > kOverdueAfter; ++i) {
+    if (!in_log_[i]->logged.dated) continue;
     overdue_ = settled_ + i + 1;
-    if (Leader* leader = log_.serving()) leader->AnswerBackupsAfter(in_log_[i].record.index());
+    if (Leader* leader = log_.serving()) leader->AnswerBackupsAfter(in_log_[i]->logged.index);
   }
   uint64_t number = settled_;
-  for (Batch& batch : in_log_) {
+  for (const std::shared_ptr<Batch>& each : in_log_) {
+    Batch& batch = *each;
     ++number;
     // A large record waits for as long as it moves, and then has the usual time.
-    const Leader* leader = batch.timed ? nullptr : log_.serving();
-    if (leader != nullptr && leader->Carries(batch.record.index())) batch.moved_at = now;
-    if (batch.moved_at && now - *batch.moved_at < timeout) continue;
-    if (now - batch.opened < timeout) break;
+    const Leader* leader = batch.logged.timed ? nullptr : log_.serving();
+    if (leader != nullptr && leader->Carries(batch.logged.index)) batch.logged.moved_at = now;
+    if (batch.logged.moved_at && now - *batch.logged.moved_at < timeout) continue;
+    if (now - batch.logged.opened < timeout) break;
     stalled_ = true;
-    if (now - batch.opened <= 2 * timeout) break;
+    if (now - batch.logged.opened <= 2 * timeout) break;
     // A large record may be given up after the batches behind it.
     if (number > given_up_ || !batch.tickets.empty()) Doubt(batch, number);
     GiveUp(batch);
   }
-  for (; !orphans_.empty() && now - orphans_.front().opened > 2 * timeout; orphans_.pop_front())
-    GiveUp(orphans_.front());
+  for (; !orphans_.empty() && now - orphans_.front()->logged.opened > 2 * timeout; orphans_.pop_front())
+    GiveUp(*orphans_.front());
   if (!waiting_.empty()) waiting_.Expire(now, {Code::kUnavailable, WhyStalled().message});
 }
 
@@ -209,7 +216,7 @@ Error Batches::WhyStalled() const {
   if (context_.node.disk.spent || context_.logs.store().wal().full())
     return {Code::kUnavailable, "this write node's disk is too full for its log; free some space"};
   if (context_.node.no_room_for_log) return {Code::kUnavailable, NoRoomToLog().message};
-  if (in_log_.empty() || !in_log_.front().moved_at || in_log_.front().tickets.empty()) return Down();
+  if (in_log_.empty() || !in_log_.front()->logged.moved_at || in_log_.front()->tickets.empty()) return Down();
   return {Code::kOverloaded, "a large write to this shard is still crossing a slow link"};
 }
 

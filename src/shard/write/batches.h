@@ -25,8 +25,12 @@ class Batches {
   void Stamp(const ShardTime& time);
   const ShardTime& stamped() const { return stamped_; }       // The highest so far in this epoch.
   void ForgetTimeOfDay() { stamped_ = {stamped_.measured}; }  // For Restoration::set_back_at.
-  // Brings the batches under way towards the processor.
-  void PrefetchBatches() const { in_log_.Prefetch(); }
+  // Brings the oldest batch in the log towards the processor, one pointer further with each step from 0.
+  void PrefetchOldest(int step) const {
+    if (in_log_.empty()) return;
+    step == 0 ? PrefetchBytes(in_log_.front().get(), sizeof(Batch)) : in_log_.front()->PrefetchContent();
+  }
+
   // Appends the open batch to the log.
   void Flush();
 
@@ -38,7 +42,7 @@ class Batches {
   std::optional<Uncommitted> Find(std::string_view key, uint64_t hash);
   // The batches that are in the log and have not committed, from the oldest on.
   size_t logged() const { return in_log_.size(); }
-  std::string_view EntriesOf(size_t batch) const { return in_log_[batch].entries; }
+  std::string_view EntriesOf(size_t batch) const { return in_log_[batch]->logged.entries; }
 
   void OnCommitted(const Record& record);
   // The epoch has ended here. Those who wait for a commit get kUnavailable.
@@ -68,21 +72,8 @@ class Batches {
   uint64_t write_bytes() const { return write_bytes_; }
 
  private:
-  struct Batch {
-    Record record;
-    std::string_view entries;  // In the record.
-    Instant opened;
-    Instant timed_from;  // As in GroupCommit.
-    Tickets tickets;
-    PlaceIndex index;
-    std::optional<Instant> moved_at;  // When its record, a large one, was last seen on its way.
-    // It may hold a deletion, whose version is kept for its full time only if it is acknowledged within the usual time.
-    bool timed = false;
-    bool dated = false;  // As in ShardLine.
-  };
-
   // Null if a flush would append nothing.
-  OpenBatch* Unflushed() const;
+  Batch* Unflushed() const;
   void Settle(const Batch& batch);
   void Doubt(const Batch& batch, uint64_t number);
   // Requires: it has committed.
@@ -100,7 +91,7 @@ class Batches {
   // Batches are numbered from 1. The open one is `flushed_` + 1.
   uint64_t flushed_ = 0;
   uint64_t settled_ = 0;
-  Ring<Batch> in_log_;
+  boost::container::small_vector<std::shared_ptr<Batch>, 2> in_log_;
   uint64_t logged_bytes_ = 0;  // Of `in_log_`.
   uint64_t writes_ = 0;
   uint64_t write_bytes_ = 0;
@@ -111,7 +102,7 @@ class Batches {
   uint64_t given_up_ = 0;
   std::set<Slot> doubted_slots_;  // Since in_doubt() last became true.
   uint64_t overdue_ = 0;
-  Ring<Batch> orphans_;  // Of epochs that have ended.
+  Ring<std::shared_ptr<Batch>> orphans_;  // Of epochs that have ended.
   WaitList waiting_;
   Lifetime life_;
 };

@@ -7,6 +7,8 @@ namespace tercet {
 namespace {
 
 constexpr Duration kLatencyBudget = 24ms;  // Just under the target for a write's p99.
+// What a write may lose outside its beat and its commit: a gateway's round each way, and a lookup.
+constexpr Duration kLeastWay = 2 * kFlushBeat;
 // Every beat divides a period. The first period of each round has the short one.
 constexpr Duration kPeriod = 96ms;
 constexpr int64_t kPeriodsInRound = 32;
@@ -64,11 +66,12 @@ void BeatPacer::OnCommitted(Duration took) {
   commit_p99_ = NextEstimate(commit_p99_, took, 100, kLatencyBudget);
 }
 
-// The whole wait must fit beside twice a slow commit, since the way to the client has a link and queues much like a
+// The whole wait must fit beside a slow commit and the way to the client, which has a link and queues much like a
 // commit's. And half of it, which is what the usual write waits, must fit beside a rare stall and a quick way.
 Duration BeatPacer::beat() const {
   if (least_rate_ == 0) return kFlushBeat;
-  const Duration room = std::min(kLatencyBudget - 2 * commit_p90_, 2 * (kLatencyBudget - kFlushBeat - commit_p99_));
+  const Duration room = std::min(kLatencyBudget - commit_p90_ - std::max(commit_p90_, kLeastWay),
+                                 2 * (kLatencyBudget - kFlushBeat - commit_p99_));
   return std::clamp(room / kFlushBeat * kFlushBeat, kFlushBeat, kLongest);
 }
 

@@ -10,7 +10,8 @@ namespace {
 constexpr Duration kLongestStreamWait = BeatPacer::kLongest;
 // Clients that each wait for a reply fill the loop before they make a flush this large, so resting can't slow them.
 constexpr uint64_t kHeavyWrites = 256;
-// A record costs all its nodes as much as a write does. Many batches with fewer writes than this wait another beat.
+// A record costs all its nodes as much as a write does. Many batches with fewer writes than this wait for
+// an even beat. A pipeline's replies wait for the slowest owner, so all must pick the same one.
 constexpr uint64_t kWritesInThinBatch = 3;
 // A loop that rests between its turns runs a timer up to a millisecond late.
 constexpr Duration kMostLateness = 1250us;
@@ -44,7 +45,8 @@ Duration GroupCommit::patience() const { return began_ + (stream_ ? kLongestStre
 
 void GroupCommit::OnBeat(Duration beat) {
   const bool thin = open_batches_ >= kHeavyWrites && waiting_writes_ < kWritesInThinBatch * open_batches_;
-  if (thin && patience() >= kFlushBeat) return AwaitBeat(kFlushBeat);
+  if (thin && beat == kFlushBeat && SinceBeat(runtime_, 2 * kFlushBeat) >= kFlushBeat && patience() >= kFlushBeat)
+    return AwaitBeat(kFlushBeat);
   runtime_.Count("write.waited_for_beat", waiting_writes_);
   const bool keeps_up = !sparing_ && unlogged_flushes_ == 0 && SinceBeat(runtime_, beat) < kMostLateness;
   keeps_up ? Flush() : OnDue();

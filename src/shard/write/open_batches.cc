@@ -7,13 +7,13 @@ namespace tercet {
 namespace {
 
 constexpr size_t kFullBytes = 256 * kKiB;
-constexpr size_t kAheadBytes = 4 * kCacheLineBytes;
 constexpr size_t kAlwaysKeptBytes = 4 * kKiB;
 constexpr size_t kAlwaysKeptBatches = 16;
+constexpr size_t kAlwaysKeptWrites = 64;
 
 }  // namespace
 
-std::string_view OpenBatch::Stamped(std::string_view stamps) {
+std::string_view Batch::Stamped(std::string_view stamps) {
   if (bytes_.empty()) return stamps;
   TERCET_CHECK(stamps.size() <= kMostStampBytes);
   const size_t start = kMostStampBytes - stamps.size();
@@ -21,49 +21,67 @@ std::string_view OpenBatch::Stamped(std::string_view stamps) {
   return bytes_.view().substr(start);
 }
 
-void OpenBatch::Clear() {
+void Batch::Clear() {
   if (bytes_.capacity() > kAlwaysKeptBytes + std::min(4 * bytes_.size(), 2 * kFullBytes)) bytes_ = {};
   bytes_.Clear();
+  if (tickets.capacity() > kAlwaysKeptWrites + 4 * index.size() || index.size() > 2 * kFullBytes / kCacheLineBytes) {
+    tickets.clear();
+    tickets.shrink_to_fit();
+    index = {};
+  }
   tickets.clear();
   index.Clear();
 }
 
-OpenBatch& OpenBatches::Open(ShardId shard) {
+Batch& OpenBatches::Open(ShardId shard) {
   ShardLine& line = lines_[shard];
   const bool opens = line.open == ShardLine::kNone;
   group_commit_.OnWrite(opens);
-  if (!opens) return batches_[line.open];
+  if (!opens) return *batches_[line.open];
   line.open = static_cast<uint32_t>(shards_.size());
   shards_.push_back(shard);
-  if (batches_.size() <= shards_.size()) batches_.resize(shards_.size() + 1);
-  OpenBatch& next = batches_[line.open + 1];
-  PrefetchBytes(next.bytes_.data(), kAheadBytes);
-  PrefetchBytes(&next + 1, sizeof(OpenBatch));
-  OpenBatch& batch = batches_[line.open];
-  batch.tickets.reserve(line.usual_keys + line.usual_keys / 2);
-  batch.index.Reserve(line.usual_keys + line.usual_keys / 2);
-  return batch;
+  while (batches_.size() < shards_.size() + 2) batches_.push_back(std::make_shared<Batch>());
+  PrefetchBytes(batches_[line.open + 1]->bytes_.data(), Batch::kAheadBytes);
+  PrefetchBytes(batches_[line.open + 2].get(), sizeof(Batch));
+  return *batches_[line.open];
+}
+
+std::shared_ptr<Batch> OpenBatches::Take(ShardId shard, bool with_bytes) {
+  while (!settled_.empty() && settled_.back().use_count() > 1) settled_.pop_back();
+  if (settled_.empty()) settled_.push_back(std::make_shared<Batch>());
+  std::shared_ptr<Batch>& open = batches_[lines_[shard].open];
+  std::shared_ptr<Batch> taken = std::exchange(open, std::move(settled_.back()));
+  settled_.pop_back();
+  if (!settled_.empty()) PrefetchBytes(settled_.back().get(), sizeof(Batch));
+  if (!with_bytes) std::swap(open->bytes_, taken->bytes_);
+  open->Clear();
+  return taken;
+}
+
+void OpenBatches::GiveBack(std::shared_ptr<Batch> batch) {
+  if (settled_.size() < 2 * batches_.size() && batch->bytes_.capacity() <= 2 * kFullBytes)
+    settled_.push_back(std::move(batch));
 }
 
 void OpenBatches::Enter(ShardId shard, Ticket ticket, std::string_view entries, std::span<const Place> places) {
-  OpenBatch& batch = Open(shard);
+  Batch& batch = Open(shard);
   Buffer& bytes = batch.bytes_;
   if (bytes.empty()) {
-    bytes.Room(OpenBatch::kMostStampBytes + entries.size());
-    bytes.Advance(OpenBatch::kMostStampBytes);
+    bytes.Room(Batch::kMostStampBytes + entries.size());
+    bytes.Advance(Batch::kMostStampBytes);
   }
   if (ticket != kNoTicket) {
     batch.tickets.push_back(ticket);
     group_commit_.OnClientsWrite(ticket);
   }
-  const auto start = static_cast<uint32_t>(bytes.size() - OpenBatch::kMostStampBytes);
+  const auto start = static_cast<uint32_t>(bytes.size() - Batch::kMostStampBytes);
   for (const Place& place : places) batch.index.Add({place.hash, start + place.offset});
   if (Watches& watches = outcomes_.listener().watches(); !watches.empty()) [[unlikely]] {
     for (const Place& place : places) watches.OnWritten(place.hash);
   }
   bytes.Append(entries);
   // A node fills too many batches at once for the processor to see that each is written in order.
-  for (size_t ahead = kCacheLineBytes; ahead <= kAheadBytes; ahead += kCacheLineBytes) {
+  for (size_t ahead = kCacheLineBytes; ahead <= Batch::kAheadBytes; ahead += kCacheLineBytes) {
     PrefetchLine(bytes.data() + std::min(bytes.size() + ahead, bytes.capacity() - 1));
   }
   budget_.Take(entries.size());
@@ -82,11 +100,12 @@ void OpenBatches::Enter(ShardId shard, Ticket ticket, std::string_view entries) 
 
 void OpenBatches::CloseAll() {
   for (const ShardId shard : shards_) {
-    TERCET_CHECK(batches_[lines_[shard].open].tickets.empty());
+    TERCET_CHECK(batches_[lines_[shard].open]->tickets.empty());
     lines_[shard].open = ShardLine::kNone;
   }
   // Spares go one at a time, so that one small flush does not cost the next large one all its memory.
   if (batches_.size() > kAlwaysKeptBatches + 2 * shards_.size()) batches_.pop_back();
+  if (settled_.size() > 2 * batches_.size()) settled_.resize(2 * batches_.size());
   shards_.clear();
 }
 

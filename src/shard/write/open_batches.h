@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -17,22 +18,44 @@ namespace tercet {
 
 using Tickets = boost::container::small_vector<Ticket, 4>;
 
-// A shard's writes since its last record.
-class OpenBatch {
+// A shard's writes that make one record, from the first until their outcome is known. It is then used again.
+class Batch {
  public:
-  std::string_view entries() const { return bytes_.view().substr(std::min(bytes_.size(), kMostStampBytes)); }
+  // Requires: it is open.
+  std::string_view open_entries() const { return bytes_.view().substr(std::min(bytes_.size(), kMostStampBytes)); }
   // Puts the stamps before the entries, and returns both.
   std::string_view Stamped(std::string_view stamps);
-  // Call it once `tickets` and `index` have been taken. It keeps as much memory as the next batch is likely to need.
-  void Clear();
+  // Brings the start of what it points to towards the processor.
+  void PrefetchContent() const {
+    PrefetchBytes(tickets.data(), std::min<size_t>(tickets.size() * sizeof(Ticket), kAheadBytes));
+    PrefetchBytes(bytes_.view().data(), std::min(bytes_.size(), 2 * kAheadBytes));
+  }
+
+  // What it has once it is in the log.
+  struct Logged {
+    Epoch epoch;
+    LogIndex index = 0;
+    std::string_view whole;  // With its stamps. It is the record's, and so lasts until the commit or the epoch's end.
+    std::string_view entries;
+    Instant opened;
+    Instant timed_from;               // As in GroupCommit.
+    std::optional<Instant> moved_at;  // When its record, a large one, was last seen on its way.
+    // It may hold a deletion, whose version is kept for its full time only if it is acknowledged within the usual time.
+    bool timed = false;
+    bool dated = false;  // As in ShardLine.
+  };
 
   Tickets tickets;
   PlaceIndex index;
+  Logged logged;
 
  private:
   friend class OpenBatches;
-
   static constexpr size_t kMostStampBytes = 40;
+  static constexpr size_t kAheadBytes = 4 * kCacheLineBytes;
+
+  // It keeps as much memory as the next batch is likely to need.
+  void Clear();
 
   Buffer bytes_;  // Room for stamps, and then the entries.
 };
@@ -43,11 +66,10 @@ struct alignas(kCacheLineBytes) ShardLine {
 
   // With the node's RecentVersions, it bounds the versions of the shard's keys. It ends with the epoch.
   Ceiling unseen_versions;
-  uint32_t open = kNone;    // The number of its open batch.
-  uint32_t usual_keys = 0;  // In its last batch.
-  bool passable = false;    // It serves and its queue has no arrivals, so a plain write may go round that.
-  bool has_lanes = false;   // In its queue. Known only while it is passable.
-  bool dated = false;       // Its open batch has a deadline that counts from now.
+  uint32_t open = kNone;   // The number of its open batch.
+  bool passable = false;   // It serves and its queue has no arrivals, so a plain write may go round that.
+  bool has_lanes = false;  // In its queue. Known only while it is passable.
+  bool dated = false;      // Its open batch has a deadline that counts from now.
 };
 static_assert(sizeof(ShardLine) == kCacheLineBytes);
 
@@ -63,19 +85,28 @@ class OpenBatches {
       : outcomes_(outcomes), budget_(budget), group_commit_(group_commit), on_full_(std::move(on_full)) {}
 
   ShardLine& line(ShardId shard) { return lines_[shard]; }
-  // Null if the shard has none. It may move when another opens.
-  OpenBatch* Find(ShardId shard) {
+  // Null if the shard has none.
+  Batch* Find(ShardId shard) {
     const uint32_t number = lines_[shard].open;
-    return number != ShardLine::kNone ? &batches_[number] : nullptr;
+    return number != ShardLine::kNone ? batches_[number].get() : nullptr;
   }
-
+  // Brings the shard's open batch towards the processor, one pointer further with each step from 0.
+  void Prefetch(ShardId shard, int step) {
+    if (step == 0) return PrefetchLine(&lines_[shard]);
+    if (const Batch* batch = Find(shard)) step == 1 ? PrefetchBytes(batch, sizeof(Batch)) : batch->PrefetchContent();
+  }
   // Ends the shard's open batch with a write, and charges it. `places` are those of its entries, if it has any. Every
   // write passes through here. Requires: the shard's log is serving.
   void Enter(ShardId shard, Ticket ticket, std::string_view entries, std::span<const Place> places);
   // The same, where the places have yet to be found.
   void Enter(ShardId shard, Ticket ticket, std::string_view entries);
   // Has the next flush visit the shard.
-  OpenBatch& Open(ShardId shard);
+  Batch& Open(ShardId shard);
+  // Both require: the shard has an open batch. The second leaves it an empty one.
+  std::shared_ptr<const void> Share(ShardId shard) { return batches_[lines_[shard].open]; }
+  std::shared_ptr<Batch> Take(ShardId shard, bool with_bytes);
+  // For a batch that is settled. A record may still refer to its bytes.
+  void GiveBack(std::shared_ptr<Batch> batch);
 
   std::span<const ShardId> shards() const { return shards_; }
   // Requires: their batches have been taken.
@@ -88,8 +119,9 @@ class OpenBatches {
   Callback<ShardId> on_full_;
 
   ShardArray<ShardLine> lines_;
-  std::vector<ShardId> shards_;     // Of the first batches.
-  std::vector<OpenBatch> batches_;  // The others are spare.
+  std::vector<ShardId> shards_;                  // Of the first batches.
+  std::vector<std::shared_ptr<Batch>> batches_;  // The others are empty.
+  std::vector<std::shared_ptr<Batch>> settled_;
   std::vector<Place> places_;
 };
 

@@ -43,7 +43,7 @@ class OwnedShard final : ReadStage::Shard, ReadQueue::Host, WriteQueue::Source {
     if (step == 0) PrefetchBytes(this, kRecordFieldBytes);
     if (step == 0) PrefetchLine(&receipts_);
     if (step == 1) receipts_.PrefetchEnd();
-    if (step == 1) batches_.PrefetchBatches();
+    if (step >= 1) batches_.PrefetchOldest(step - 1);
   }
   void OnSealing();
   // Before the top gets any record of an epoch, whoever owns that.

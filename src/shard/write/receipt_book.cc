@@ -8,6 +8,7 @@ namespace tercet {
 namespace {
 
 constexpr Duration kSiftEvery = 1s;
+constexpr size_t kMostPrefetchedBytes = 32 * kKiB;
 // Past this, a node's books forget their oldest receipts, unless they are small.
 constexpr uint64_t kMostNodeBytes = 128 * kMiB;
 constexpr size_t kSmallBookBytes = kMostNodeBytes / kSlotCount;
@@ -63,6 +64,8 @@ bool ReceiptBook::Tick(const Senders& senders, const Runtime& runtime, Instant n
   const uint64_t most_bytes = runtime.Fitted(kMostNodeBytes);
   const bool crowded = node_bytes_ > most_bytes && pages_.size() > kSmallBookBytes;
   if (!crowded && pages_.size() < 2 * sifted_bytes_ && now - sifted_at_ < kSiftEvery) return false;
+  // Each page says where the next begins, so without this the cache misses would come one after another.
+  PrefetchBytes(pages_.data(), std::min(pages_.size(), kMostPrefetchedBytes));
   // What is settled goes first, so that it does not push out what is not.
   uint64_t node_bytes = crowded ? node_bytes_ - pages_.size() + BytesUpTo(senders, UINT64_MAX) : 0;
 
@@ -91,8 +94,10 @@ bool ReceiptBook::Tick(const Senders& senders, const Runtime& runtime, Instant n
 
 void ReceiptBook::Truncate(size_t size) {
   node_bytes_ -= pages_.size() - size;
+  // One that is in use fills up again by the next tick.
+  const size_t wanted = size == 0 ? 0 : std::max(size, std::min(pages_.size(), kSmallBookBytes));
   pages_.resize(sifted_bytes_ = size);
-  if (pages_.capacity() > 8 * size) pages_.shrink_to_fit();
+  if (pages_.capacity() > 8 * wanted) pages_.shrink_to_fit();
   index_.reset();
 }
 

@@ -8,7 +8,7 @@
 namespace tercet {
 namespace {
 
-constexpr uint64_t kMostUntimedWrites = 32;
+constexpr uint64_t kMostUntimedWrites = 256;
 
 }  // namespace
 
