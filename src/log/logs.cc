@@ -73,12 +73,6 @@ Result<bool> Logs::Recover() {
 
 ShardLog& Logs::Of(ShardId shard) { return shards_.Get(shard, context_, sequencer_, shard, listener_); }
 
-void Logs::Prefetch(ShardId shard, int step) const {
-  if (step == 0) PrefetchBytes(&context_.tracks[shard], sizeof(LogProgress));
-  listener_.Prefetch(shard, step);
-  if (step < 2) store_.Prefetch(shard, step);
-}
-
 void Logs::Tick() {
   if (features::kLogEndMarks.In(identity_.version)) store_.wal().KeepEndMarks();
   const std::set<ShardId> restless = std::exchange(restless_, {});

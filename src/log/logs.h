@@ -46,11 +46,10 @@ class Logs {
   std::span<const ShardId> InOrderOfFollowers(std::span<const ShardId> shards) {
     return sequencer_.InOrderOfFollowers(shards);
   }
-  // Calls `visit` for each item, in groups for which all that an append needs has been fetched from memory together.
-  template <class Item, class ShardOf, class Visit>
-  void ForEachWarm(std::span<Item> items, const ShardOf& shard_of, const Visit& visit) {
-    const auto fetch = [&](const Item& item, int step) { Prefetch(shard_of(item), step); };
-    InStages(items, LogListener::kPrefetchSteps, fetch, visit);
+  // Brings what an append needs towards the processor, one pointer further with each step from 0.
+  void PrefetchForAppend(ShardId shard, int step) const {
+    if (step == 0) PrefetchBytes(&context_.tracks[shard], sizeof(LogProgress));
+    if (step < 2) store_.Prefetch(shard, step);
   }
 
   // Asks the shard's owner, as the map names it.
@@ -81,7 +80,6 @@ class Logs {
   }
 
  private:
-  void Prefetch(ShardId shard, int step) const;
   Leader* LeaderOf(const ReadIndex::Wait& wait);
   void OnFrame(const Process& from, const LogFrame& frame);
   void Tick();

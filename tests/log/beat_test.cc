@@ -14,10 +14,10 @@ class Beat : public LogTest {
     Change("ba", {}, 1);
   }
 
-  // Both owners append at every fourth beat.
-  uint64_t SyncsAt(SyncPace pace) {
+  // Both owners append at every fourth beat, or so long after it.
+  uint64_t SyncsAt(SyncPace pace, Duration late = {}) {
     const uint64_t before = world.counter("log.syncs");
-    world.RunFor(kFlushBeat - SinceBeat(node('a').runtime, kFlushBeat));
+    world.RunFor(kFlushBeat - SinceBeat(node('a').runtime, kFlushBeat) + late);
     for (uint64_t i = 0; i < kBeats; ++i, world.RunFor(4 * kFlushBeat)) {
       node('a').logs.AtPace(pace, [this] { node('a').logs.AppendWrites(0, "w", false, {}); });
       node('b').logs.AtPace(pace, [this] { node('b').logs.AppendWrites(1, "w", false, {}); });
@@ -32,6 +32,9 @@ TEST_F(Beat, AnOwnerSyncsItsOwnStreamTogetherWithTheOneThatItFollows) {
   EXPECT_LE(SyncsAt(SyncPace::kStream), 2 * kBeats);
   EXPECT_EQ(node('b').shown.size(), 2 * kBeats);
 }
+
+// It takes two flushes to learn when the next is due.
+TEST_F(Beat, SoDoOwnersThatAreBusyForLongAfterTheBeat) { EXPECT_LE(SyncsAt(SyncPace::kStream, 2ms), 2 * (kBeats + 2)); }
 
 }  // namespace
 }  // namespace tercet::beat_test

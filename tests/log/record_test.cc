@@ -37,5 +37,15 @@ TEST(Record, ThoseOfOneMakerOutliveItAndEachExpandsAlone) {
   }
 }
 
+TEST(Record, FollowsOnlyTheOneBeforeItInItsBlock) {
+  RecordMaker maker;
+  const auto end_of = [](const Record& record) { return record.bytes().data() + record.bytes().size(); };
+  const Record first = maker.Make(std::string(900, 'a'), true, 3, {1, 2}, 7);
+  const Record second = maker.Make("plain", false, 4, {1, 2}, 7);
+  EXPECT_TRUE(second.Follows(end_of(first)));
+  EXPECT_FALSE(first.Follows(first.bytes().data()));
+  EXPECT_FALSE(second.Follows(end_of(second)));
+}
+
 }  // namespace
 }  // namespace tercet::record_test

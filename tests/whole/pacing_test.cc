@@ -164,28 +164,32 @@ TEST(StreamGauge, OneSlowSampleDoesNotMakeWaitingClientsPassForAStream) {
   }
 }
 
-TEST(BeatPacer, RareStallsOfCommitsShortenTheBeat) {
-  const auto beat_with_stalls_of = [](Duration stall) {
-    BeatPacer pacer;
-    Duration wall{};
-    for (int flush = 0; flush < 3000; ++flush) {
-      const Duration beat = pacer.beat();
-      wall += beat;
-      pacer.OnFlush({Instant(wall), wall, static_cast<uint64_t>(beat / 10us), true, beat > kFlushBeat});
-      pacer.OnCommitted(flush % 30 == 0 ? stall : 2ms);
-    }
-    return pacer.beat();
-  };
-  EXPECT_EQ(beat_with_stalls_of(10ms), 12ms);
-  EXPECT_EQ(beat_with_stalls_of(20ms), 4ms);
+// The beat that a stream ends up with if one commit in thirty stalls.
+Duration BeatAfterCommitsOf(Duration usual, Duration stall) {
+  BeatPacer pacer;
+  Duration wall{};
+  for (int flush = 0; flush < 3000; ++flush) {
+    const Duration beat = pacer.beat();
+    wall += beat;
+    pacer.OnFlush({Instant(wall), wall, static_cast<uint64_t>(beat / 10us), true, beat > kFlushBeat});
+    pacer.OnCommitted(flush % 30 == 0 ? stall : usual);
+  }
+  return pacer.beat();
 }
+
+TEST(BeatPacer, RareStallsOfCommitsShortenTheBeat) {
+  EXPECT_EQ(BeatAfterCommitsOf(2ms, 10ms), 12ms);
+  EXPECT_EQ(BeatAfterCommitsOf(2ms, 20ms), 4ms);
+}
+
+TEST(BeatPacer, LeavesRoomForAGatewaysRounds) { EXPECT_EQ(BeatAfterCommitsOf(5ms, 5ms), 8ms); }
 
 class PacingOfManyShards : public Script {
  protected:
   PacingOfManyShards() : Script({.shards = 1024, .writes = 1, .merges = 1, .backups = 2}) {}
 };
 
-TEST_F(PacingOfManyShards, ThinBatchesWaitForThreeBeatsAndNoMore) {
+TEST_F(PacingOfManyShards, ThinBatchesWaitForTwoBeatsAndNoMore) {
   uint64_t before = 0;
   uint64_t acknowledged = 0;
   for (int i = 0; i < 18'000; ++i, world.RunFor(10us)) {
@@ -194,7 +198,7 @@ TEST_F(PacingOfManyShards, ThinBatchesWaitForThreeBeatsAndNoMore) {
         Set("k" + std::to_string(i), "v"),
         [&](const check::Operation& done) { acknowledged += done.error.empty() ? 1 : 0; }, "write-1");
   }
-  EXPECT_THAT(world.counter("write.flushes") - before, testing::AllOf(testing::Ge(9U), testing::Le(11U)));
+  EXPECT_THAT(world.counter("write.flushes") - before, testing::AllOf(testing::Ge(14U), testing::Le(16U)));
   world.RunFor(100ms);
   EXPECT_EQ(acknowledged, 18'000U);
 }

@@ -242,8 +242,8 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
     if (!waiting_.empty()) advance_.Request();
   }
   void Prefetch(ShardId shard, int step) override {
-    open_.Prefetch(shard, step);
-    if (const OwnedShard* owned = shards_.Find(shard)) owned->PrefetchForRecord(step);
+    if (step == 0) PrefetchLine(&open_.line(shard));
+    if (const OwnedShard* owned = shards_.Find(shard)) owned->PrefetchForCommit(step);
   }
   void OnFollowing(ShardId shard) override {
     if (OwnedShard* owned = shards_.Find(shard)) owned->OnFollowing();
@@ -318,9 +318,14 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
   void Flush() {
     tops_.scan_pace().OnWrites();
     stage_.Advance();
+    const auto fetch = [this](ShardId shard, int step) {
+      open_.Prefetch(shard, step);
+      logs_.PrefetchForAppend(shard, step);
+      if (step == 0) Of(shard).PrefetchForFlush();
+    };
     logs_.AtPace(group_commit_.stream() ? SyncPace::kStream : SyncPace::kNow, [&] {
-      logs_.ForEachWarm(logs_.InOrderOfFollowers(open_.shards()), std::identity(),
-                        [this](ShardId shard) { Of(shard).batches().Flush(); });
+      InStages(logs_.InOrderOfFollowers(open_.shards()), OpenBatches::kPrefetchSteps, fetch,
+               [this](ShardId shard) { Of(shard).batches().Flush(); });
       if (group_commit_.stream()) logs_.store().wal().AfterSync(group_commit_.WhenLogged());
     });
     open_.CloseAll();

@@ -91,6 +91,7 @@ class OpenBatches {
     return number != ShardLine::kNone ? batches_[number].get() : nullptr;
   }
   // Brings the shard's open batch towards the processor, one pointer further with each step from 0.
+  static constexpr int kPrefetchSteps = 3;
   void Prefetch(ShardId shard, int step) {
     if (step == 0) return PrefetchLine(&lines_[shard]);
     if (const Batch* batch = Find(shard)) step == 1 ? PrefetchBytes(batch, sizeof(Batch)) : batch->PrefetchContent();

@@ -38,9 +38,10 @@ class OwnedShard final : ReadStage::Shard, ReadQueue::Host, WriteQueue::Source {
   const ShardClock& clock() const { return clock_; }
 
   void OnCommitted(const Record& record);
-  // Fetches what a flush or a commit needs, one pointer further with each step from 0.
-  void PrefetchForRecord(int step) const {
-    if (step == 0) PrefetchBytes(this, kRecordFieldBytes);
+  void PrefetchForFlush() const { PrefetchBytes(this, kRecordFieldBytes); }
+  // Fetches what a commit needs, one pointer further with each step from 0.
+  void PrefetchForCommit(int step) const {
+    if (step == 0) PrefetchForFlush();
     if (step == 0) PrefetchLine(&receipts_);
     if (step == 1) receipts_.PrefetchEnd();
     if (step >= 1) batches_.PrefetchOldest(step - 1);
