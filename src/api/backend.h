@@ -94,6 +94,7 @@ struct ReadMode {
   std::optional<Instant> local_since;
   bool through_owner = false;  // Asks whichever node owns the shard, and so never fails with kMoved.
   LogIndex at_least = 0;       // With `local_since`: how far the backup's copy must have come.
+  bool unhurried = false;      // Its client only reads, and does not wait for each reply. So it may wait for a beat.
 };
 
 // What the client protocol needs from a write node or a backup.

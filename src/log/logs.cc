@@ -114,7 +114,10 @@ void Logs::OnFrame(const Process& from, const LogFrame& frame) {
   for (const Ack& ack : frame.acks) {
     if (ack.shard < kSlotCount) Of(ack.shard).OnAck(from, ack);
   }
-  if (frame.question != 0) outbox_.Send(from.node, LogEcho{from.incarnation, frame.question, context_.epochs_stamp});
+  if (frame.question != 0) {
+    outbox_.Send(from.node, LogEcho{from.incarnation, frame.question, context_.epochs_stamp},
+                 frame.echo_can_wait ? Outbox::Priority::kLate : Outbox::Priority::kNow);
+  }
   if (frame.echo && frame.echo->asker == context_.peers.self().incarnation) read_index_.OnEcho(from, *frame.echo);
 }
 

@@ -137,7 +137,9 @@ ShardEntry Shards::EntryOf(ShardId id) const {
   const bool awaited = id < publisher_.map().shards.size() && publisher_.map().shards[id].awaits_merger;
   entry.awaits_merger = AwaitedMerger(model_, id) != nullptr || (awaited && MayStillAwaitMerger(model_, id));
   for (const Process& backup : entry.active->backups) {
-    if (Contains(shard.readers, backup) && model_.Runs(backup)) entry.readers.push_back(backup.node);
+    if (!Contains(shard.readers, backup) || !model_.Runs(backup)) continue;
+    // A member comes first, since its question to the owner needs no echo from a third node.
+    entry.readers.insert(entry.active->HasMember(backup) ? entry.readers.begin() : entry.readers.end(), backup.node);
   }
   // Clients spread their reads evenly, so a slow backup is listed only where there is no other.
   const auto slow = [this](NodeId node) { return model_.Capacity(model_.Of(node), Duty::kMember) < kLeastToRead; };

@@ -80,6 +80,7 @@ struct LogFrame {
   uint64_t question = 0;  // Unless it is zero, it asks for an echo.
   std::optional<LogEcho> echo;
   bool stream = false;
+  bool echo_can_wait = false;  // For the acknowledgement of the records that have just been sent.
 
   SyncPace pace() const { return early ? SyncPace::kLate : stream ? SyncPace::kStream : SyncPace::kNow; }
 };

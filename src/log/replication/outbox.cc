@@ -8,6 +8,7 @@ constexpr size_t kFrameBytes = 1 * kMiB;
 constexpr size_t kLeastSharedBytes = 2 * kKiB;
 // What may wait leaves at the slow beat, or once there is this much. On a quiet link it does not wait at all.
 constexpr size_t kCompanyBytes = 256 * kKiB;
+constexpr Duration kSameTurn = 1ms;
 
 }  // namespace
 
@@ -30,6 +31,7 @@ void Outbox::Send(Queue& queue, Append append, Priority priority) {
     // It need not tell of the large record, so reads are confirmed meanwhile.
     append.last = under_way - 1;
   }
+  queue.answered_ |= append.answered != 0;
   queue.frame_.appends.push_back(std::move(append));
   Note(queue, priority);
   // Records are taken before appends, so those of the new epoch must go in a later frame.
@@ -70,17 +72,21 @@ void Outbox::Send(Queue& queue, const Held& held, Priority priority) {
   Note(queue, priority);
 }
 
-void Outbox::Send(NodeId to, const LogEcho& echo) {
+void Outbox::Send(NodeId to, const LogEcho& echo, Priority priority) {
   Queue& queue = To(to);
   std::optional<LogEcho>& queued = queue.frame_.echo;
   if (!queued || queued->asker != echo.asker || queued->question < echo.question) queued = echo;
-  Note(queue, Priority::kNow);
+  Note(queue, priority);
 }
 
-void Outbox::AskForEcho(NodeId of, uint64_t question) {
+bool Outbox::AskForEcho(NodeId of, uint64_t question, bool can_wait) {
   Queue& queue = To(of);
-  queue.frame_.question = question;
+  const bool follows_stream = queue.pace_ == SyncPace::kStream || runtime_.Now() - queue.streamed_at_ < kSameTurn;
+  LogFrame& frame = queue.frame_;
+  frame.echo_can_wait = can_wait && follows_stream && (frame.question == 0 || frame.echo_can_wait);
+  frame.question = question;
   Note(queue, Priority::kNow);
+  return frame.echo_can_wait;
 }
 
 void Outbox::Note(Queue& queue, Priority priority) {
@@ -91,7 +97,10 @@ void Outbox::Note(Queue& queue, Priority priority) {
     queue.pace_ = SyncPace::kNow;
   }
   queue.priority_ = priority;
-  if (priority == Priority::kNow) return flush_.Request();
+  priority == Priority::kNow ? flush_.Request() : AwaitSlowBeat();
+}
+
+void Outbox::AwaitSlowBeat() {
   if (std::exchange(beat_set_, true)) return;
   AtNextBeat(runtime_, kSlowBeat, life_.Bind([this] {
     // After the other timers, so that the records of this beat go along.
@@ -113,6 +122,12 @@ void Outbox::Hurry() {
 void Outbox::FlushUpTo(Priority priority) {
   std::erase_if(waiting_, [&](Queue* queue) {
     if (queue->priority_ > priority) return false;
+    // A backup with a stream of reads asks again at this very beat, and the answer will take these records along.
+    const bool only_records = queue->frame_.helds.empty() && !queue->frame_.echo;
+    if (queue->priority_ == Priority::kLate && std::exchange(queue->answered_, false) && only_records) {
+      AwaitSlowBeat();
+      return false;
+    }
     Flush(*queue);
     queue->priority_.reset();
     return true;
@@ -150,6 +165,7 @@ void Outbox::Flush(Queue& queue) {
   const bool answers = !frame.acks.empty() || !frame.helds.empty() || frame.echo;
   if (!answers && frame.appends.empty() && frame.records.empty() && frame.question == 0) return;
   queue.sent_at_ = runtime_.Now();
+  if (frame.stream) queue.streamed_at_ = queue.sent_at_;
   peers_.SendParts(queue.to_, Lane::kLive, TypeOf<LogFrame>(), EncodeSharing(frame));
 }
 

@@ -35,6 +35,8 @@ class Outbox {
     std::optional<Priority> priority_;  // Of its most urgent message.
     SyncPace pace_ = SyncPace::kLate;   // Of its most urgent record.
     Instant sent_at_;
+    Instant streamed_at_;    // When records of a stream last left.
+    bool answered_ = false;  // A backup's question, since the last slow beat.
   };
 
   Outbox(Runtime& runtime, Peers& peers);
@@ -45,8 +47,10 @@ class Outbox {
   void Send(Queue& queue, Append append, Priority priority);
   void Send(NodeId to, const Ack& ack);
   void Send(Queue& queue, const Held& held, Priority priority);
-  void Send(NodeId to, const LogEcho& echo);
-  void AskForEcho(NodeId of, uint64_t question);
+  void Send(NodeId to, const LogEcho& echo, Priority priority);
+  // If it `can_wait` and follows a stream's records, the echo comes with their acknowledgement, or else by the slow
+  // beat. Returns whether that is so.
+  bool AskForEcho(NodeId of, uint64_t question, bool can_wait);
 
   // For the records that are sent with kNow.
   void SetPace(SyncPace pace) { pace_ = pace; }
@@ -58,6 +62,7 @@ class Outbox {
   static void EndPiece(Queue& queue);
   static void EndRun(Queue& queue);
   void Note(Queue& queue, Priority priority);
+  void AwaitSlowBeat();
   void FlushUpTo(Priority priority);
   void Flush(Queue& queue);
 

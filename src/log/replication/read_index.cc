@@ -1,5 +1,6 @@
 #include "log/replication/read_index.h"
 
+#include <algorithm>
 #include <limits>
 
 namespace tercet {
@@ -31,14 +32,16 @@ void ReadIndex::Add(NodeId node, Waiting waiting) {
 }
 
 void ReadIndex::Ask() {
+  const bool can_wait = std::exchange(echoes_can_wait_, false);
   const Instant now = patience_.Now();
   for (auto& [node, partner] : partners_) {
     if (partner.unasked == 0) continue;
+    const bool waits = outbox_.AskForEcho(node, ++asked_, can_wait && !partner.slow);
+    if (waits) runtime_.Count("log.echo_waited");
     // Only a shard's own round can end without the partner.
     const Waiting& last = partner.waits.back();
-    if (!last.for_all || !partner.slow) patience_.OnWaiting(last.wait.shard, last.wait.round);
-    partner.questions.push_back({++asked_, now, std::exchange(partner.unasked, 0)});
-    outbox_.AskForEcho(node, asked_);
+    if (!waits && (!last.for_all || !partner.slow)) patience_.OnWaiting(last.wait.shard, last.wait.round);
+    partner.questions.push_back({asked_, waits ? now + kSlowBeat : now, std::exchange(partner.unasked, 0)});
     if (partner.slow) GiveUp(partner);
   }
   patience_.LookSoon();
@@ -69,10 +72,11 @@ void ReadIndex::OnEcho(const Process& from, const LogEcho& echo) {
 void ReadIndex::Look() {
   const Instant now = patience_.Now();
   for (auto& [node, partner] : partners_) {
-    if (!partner.questions.empty() && now - partner.questions.front().asked >= patience_.limit()) {
+    const auto overdue = [&](const Question& each) { return now - each.asked >= patience_.limit(); };
+    if (std::ranges::any_of(partner.questions, overdue)) {
       if (!std::exchange(partner.slow, true)) runtime_.Count("log.echo_overdue");
       GiveUp(partner);
-      std::erase_if(partner.questions, [&](const Question& each) { return now - each.asked >= patience_.limit(); });
+      std::erase_if(partner.questions, overdue);
     }
     if (!partner.questions.empty()) patience_.LookSoon();
   }

@@ -34,6 +34,8 @@ class ReadIndex {
   void Await(NodeId partner, const Wait& wait);
   // For the reads of many shards, each of which must check the echo with its leader. It is null if it is overdue.
   void AwaitForAll(NodeId partner, Callback<const Echo*> done);
+  // The echoes of the next questions may wait for the acknowledgements of the records that those go with.
+  void LetEchoesWait() { echoes_can_wait_ = true; }
   // Requires: this process asked.
   void OnEcho(const Process& from, const LogEcho& echo);
   // That of its latest echo, or zero.
@@ -47,7 +49,7 @@ class ReadIndex {
  private:
   struct Question {
     uint64_t number = 0;
-    Instant asked;
+    Instant asked;  // Or the latest time at which the partner should send its echo.
     size_t waits = 0;
   };
   struct Waiting {
@@ -74,6 +76,7 @@ class ReadIndex {
   std::map<NodeId, Partner> partners_;
   uint64_t asked_ = 0;
   uint64_t rounds_for_all_ = 0;
+  bool echoes_can_wait_ = false;
   Patience patience_;
   Deferred ask_;
 };

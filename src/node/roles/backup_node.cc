@@ -9,6 +9,7 @@
 #include "shard/common/recall.h"
 #include "shard/common/shard_clock.h"
 #include "shard/common/timely_read.h"
+#include "shard/read/unhurried_reads.h"
 
 namespace tercet {
 namespace {
@@ -89,12 +90,22 @@ class BackupNode final : public RoleService, public Backend, LogListener, ScanSo
 
   void Read(ShardId shard, Query query, const ReadMode& mode, AnswerCallback done) override {
     if (mode.through_owner) return coordinator_.ReadThroughOwner(shard, std::move(query), std::move(done));
+    if (WaitsForBeat(mode)) {
+      return unhurried_.Add(kSlowBeat, [this, shard, query = std::move(query), done = std::move(done)]() mutable {
+        Read(shard, std::move(query), {.from_backup = true}, std::move(done));
+      });
+    }
     BackupShard* backup = mode.from_backup ? Find(shard) : nullptr;
     if (backup == nullptr) return done(Fail(NotHere()));
     ++reads_;
     backup->Read(std::move(query), mode, std::move(done));
   }
   void Get(ShardId shard, std::string_view key, const ReadMode& mode, ReadListener& listener, Ticket ticket) override {
+    if (WaitsForBeat(mode)) {
+      return unhurried_.Add(kSlowBeat, [this, shard, key = std::string(key), &listener, ticket] {
+        Get(shard, key, {.from_backup = true}, listener, ticket);
+      });
+    }
     BackupShard* backup = mode.from_backup ? Find(shard) : nullptr;
     if (backup == nullptr) return listener.OnRead({&ticket, 1}, Fail(NotHere()));
     ++reads_;
@@ -107,6 +118,9 @@ class BackupNode final : public RoleService, public Backend, LogListener, ScanSo
   }
 
  private:
+  // That is when its acknowledgements go to the owners. A local read mostly has no question for them.
+  static bool WaitsForBeat(const ReadMode& mode) { return mode.unhurried && mode.from_backup && !mode.local_since; }
+
   void Read(ShardId shard, Query query, AnswerCallback done) override {
     if (BackupShard* backup = Find(shard)) return backup->ReadAt(0, std::move(query), std::move(done));
     done(Fail(NotHere()));
@@ -164,6 +178,7 @@ class BackupNode final : public RoleService, public Backend, LogListener, ScanSo
   Tops tops_;
   Holder holder_;
   ReadStage stage_;
+  UnhurriedReads unhurried_{node_.runtime, [] {}};
   ScanCoordinator coordinator_;
   ScanReader scan_reader_;
   Outcomes outcomes_;

@@ -5,6 +5,7 @@
 #include "shard/common/messages.h"
 #include "shard/common/recall.h"
 #include "shard/common/timely_read.h"
+#include "shard/read/unhurried_reads.h"
 #include "shard/write/owned_shard.h"
 #include "shard/write/stage.h"
 #include "top/scan_pace.h"
@@ -15,6 +16,7 @@ namespace {
 constexpr Duration kTick = 50ms;
 constexpr Duration kQueueTick = 2ms;
 constexpr Duration kPeriod = 1s;
+constexpr Duration kCommonBeat = 2 * BeatPacer::kLongest;  // A stream is flushed then, whatever its own beat.
 constexpr uint64_t kMostLogBacklogBytes = 32 * kMiB;
 // Each costs a hand-off, and thousands at once would hold up those that writers wait for.
 constexpr size_t kMostPurgeCuts = 32;
@@ -86,6 +88,7 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
                  clock_check_, step_back_check_,
                  fences_,      [this](ShardId shard) { OnProgress(shard); }},
         stage_(context_, *this),
+        unhurried_(node.runtime, [this] { logs_.read_index().LetEchoesWait(); }),
         advance_(node.runtime, [this] { AdvanceQueues(); }),
         ticker_(node.runtime, kTick, [this] { Tick(); }),
         period_(node.runtime, kPeriod, [this] { traffic_.EndPeriod(kPeriod); }) {
@@ -167,12 +170,21 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
 
   void Read(ShardId shard, Query query, const ReadMode& mode, AnswerCallback done) override {
     if (mode.through_owner) return coordinator_.ReadThroughOwner(shard, std::move(query), std::move(done));
+    if (WaitsForFlush(mode)) {
+      return unhurried_.Add(kCommonBeat, [this, shard, query = std::move(query), done = std::move(done)]() mutable {
+        Read(shard, std::move(query), {}, std::move(done));
+      });
+    }
     // A query with steps is one of the many that a walk makes.
     const ScanPace::Line line = query.step ? ScanPace::Line::kBegun : ScanPace::Line::kNew;
     ReadInTurn(line, shard, std::move(query), std::move(done));
   }
-  void Get(ShardId shard, std::string_view key, const ReadMode& /*mode*/, ReadListener& listener,
-           Ticket ticket) override {
+  void Get(ShardId shard, std::string_view key, const ReadMode& mode, ReadListener& listener, Ticket ticket) override {
+    if (WaitsForFlush(mode)) {
+      return unhurried_.Add(kCommonBeat, [this, shard, key = std::string(key), &listener, ticket] {
+        Get(shard, key, {}, listener, ticket);
+      });
+    }
     if (node_.map().lease.ending) return listener.OnRead({&ticket, 1}, Fail(LeaseRanOut()));
     if (OwnedShard* owned = Route(shard)) return owned->Get(key, listener, ticket);
     listener.OnRead({&ticket, 1}, Fail(NotHere()));
@@ -188,6 +200,8 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
   }
 
  private:
+  bool WaitsForFlush(const ReadMode& mode) const { return mode.unhurried && group_commit_.stream(); }
+
   void Read(ShardId shard, Query query, AnswerCallback done) override {
     const ScanPace::Line line = ScanPace::LineOfBegun(query);
     ReadInTurn(line, shard, std::move(query), std::move(done));
@@ -329,6 +343,7 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
       if (group_commit_.stream()) logs_.store().wal().AfterSync(group_commit_.WhenLogged());
     });
     open_.CloseAll();
+    unhurried_.Release();
     budget_.pressed() ? MeasureDebt() : MeasureBacklog();
   }
 
@@ -413,6 +428,7 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
   SiteFences fences_;
   WriteContext context_;
   WriteStage stage_;
+  UnhurriedReads unhurried_;
   Deferred advance_;
 
   ByShard<OwnedShard> shards_;

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <vector>
+
+#include "runtime/schedule.h"
+
+namespace tercet {
+
+// Reads whose clients don't wait for each reply, kept until the log's frames next leave this node. Between machines a
+// packet costs as much as dozens of reads, and a thin stream of reads would make several for each. Begun beside the
+// frames, they share those packets. See journal/reads-ride-along.md.
+class UnhurriedReads {
+ public:
+  // `on_release` runs before the reads of each release begin.
+  UnhurriedReads(Runtime& runtime, Task on_release)
+      : runtime_(runtime), on_release_(std::move(on_release)), release_(runtime, [this] { BeginAll(); }) {}
+
+  // `begin` runs at the next Release, or else when the wall clock shows a multiple of `beat`.
+  void Add(Duration beat, Task begin) {
+    runtime_.Count("read.unhurried");
+    if (reads_.empty()) AtNextBeat(runtime_, beat, wait_.Bind([this] { Release(); }));
+    reads_.push_back(std::move(begin));
+    if (reads_.size() == kWorthPackets) Release();
+  }
+  // Begins them later in this turn of the loop.
+  void Release() {
+    if (!reads_.empty()) release_.Request();
+  }
+
+ private:
+  static constexpr size_t kWorthPackets = 512;
+
+  void BeginAll() {
+    wait_.Reset();
+    on_release_();
+    for (Task& begin : std::exchange(reads_, {})) begin();
+  }
+
+  Runtime& runtime_;
+  Task on_release_;
+  std::vector<Task> reads_;
+  Deferred release_;
+  Lifetime wait_;
+};
+
+}  // namespace tercet
