@@ -15,6 +15,7 @@
 #include "resp/protocol/admission_queue.h"
 #include "resp/protocol/bounds.h"
 #include "resp/protocol/parser.h"
+#include "resp/protocol/short_command.h"
 #include "runtime/schedule.h"
 
 namespace tercet::gateway {
@@ -36,6 +37,9 @@ class Switchboard {
 
   // Returns false if no such request is under way on the link. `body` lies in `input`.
   virtual bool OnReply(Link& link, const link::Header& header, std::string_view body, const Bytes& input) = 0;
+  // Takes some of the frames at the start of `frames`, which are all for `client`, and returns how many bytes. It
+  // leaves whatever is not a small, final reply.
+  virtual size_t OnPlainReplies(Link& link, SessionId client, std::string_view frames) = 0;
   // None of its requests will be answered.
   virtual void OnLost(Link& link) = 0;
   // A link has opened or failed, or the slot table has changed.
@@ -77,6 +81,7 @@ struct Context {
   Bytes settled;             // An encoded Settled, for all the thread's senders.
   uint64_t settled_version = 0;
   uint64_t news = 0;  // How often a link or the slot table has changed.
+  uint64_t runs = 0;  // How many RequestRuns have begun.
   size_t writes_under_way = 0;
   size_t lone_requests = 0;  // Those under way that were their clients' only ones when they left.
   Instant streams_until;
@@ -88,6 +93,8 @@ struct Context {
   bool streaming = false;            // As of the latest input.
   std::vector<Buffer> spare_chunks;  // For RequestTexts.
   resp::Words words;                 // Reused by every command.
+  resp::ShortCommand short_command;  // Likewise.
+  Buffer replies;                    // Small ones are gathered here, on their way to one client.
   resp::Recorder recorder{shared.activity};
 
   // An overload is waited out until it has lasted for the deadline. The limit on each command's wait must be shorter,
@@ -132,7 +139,10 @@ struct Context {
     const size_t bytes = std::max({request_bytes, reply_bytes + reserved_bytes, connection_bytes});
     return static_cast<double>(bytes) / static_cast<double>(most_bytes);
   }
-  bool has_room() const { return std::max(request_bytes, reply_bytes) < most_bytes && order_bytes < PipelineRoom(); }
+  // Whether another request may be taken, once those under way have grown by `bytes`.
+  bool has_room(size_t bytes = 0) const {
+    return std::max(request_bytes + bytes, reply_bytes) < most_bytes && order_bytes + bytes < PipelineRoom();
+  }
 };
 
 inline constexpr std::string_view kRequestsFull = "OVERLOADED this gateway's memory for requests is full";

@@ -2,6 +2,7 @@
 
 #include "base/slot.h"
 #include "base/unsent_writes.h"
+#include "gateway/request_run.h"
 #include "resp/commands/transaction.h"
 #include "resp/commands/versioned.h"
 #include "resp/connection/scan_commands.h"
@@ -31,6 +32,11 @@ constexpr size_t kLongestLogin = resp::kSmallBytes / 4;
 void HashKeys(const Command& command, Args args, std::vector<KeyHash>& hashes) {
   const size_t end = command.KeysEnd(args.size());
   for (size_t i = 1; i < end; i += command.key_step()) hashes.push_back(HashOfKey(args[i]));
+}
+
+PendingRequest::Nil NilOf(Sort sort, bool guarded) {
+  using enum PendingRequest::Nil;
+  return sort == Sort::kRead ? kAbsent : sort == Sort::kWrite && !guarded ? kStale : kOther;
 }
 
 }  // namespace
@@ -180,6 +186,50 @@ bool Dispatcher::Dispatch(Args args, std::string_view text, const Bytes& input) 
   return true;
 }
 
+inline std::optional<Slot> Dispatcher::SlotIfAllowed(const Command& command, Args args) const {
+  if (command.guard != nullptr || !command.Takes(args.size()) || args[1].size() > kMaxKeyBytes) return std::nullopt;
+  if (uint64_t steps = 0; !client_.permit->unrestricted() && client_.permit->Check(command, args, false, steps))
+    return std::nullopt;
+  const Slot slot = SlotOf(args[1]);
+  for (size_t i = 1 + command.key_step(); command.many_keys() && i < args.size(); i += command.key_step()) {
+    if (args[i].size() > kMaxKeyBytes || SlotOf(args[i]) != slot) return std::nullopt;
+  }
+  return slot;
+}
+
+// The command before has passed all that depends only on the connection, and no command of a run changes any of that.
+size_t Dispatcher::DispatchRun(std::string_view input) {
+  if (!bars_.empty() || !RequestRun::CanFollow(requests_) || context_.door.refusing(context_.now)) return 0;
+  RequestRun run(requests_);
+  const bool writes = run.writes();
+  if (writes && !quarantine_check_.open()) return 0;
+  resp::ShortCommand& parsed = context_.short_command;
+  const uint64_t first = requests_.taken();
+  std::string_view rest = input;
+  std::string_view name;
+  const Command* command = nullptr;
+  while (!run.full() && parsed.Parse(rest)) {
+    const Args args = parsed.args();
+    if (command == nullptr || !std::ranges::equal(args[0], name, [](char a, char b) { return a == b; })) {
+      command = resp::FindCommand(name = args[0]);
+      if (command == nullptr || command->group != (writes ? Group::kWrite : Group::kRead)) break;
+    }
+    const std::optional<Slot> slot = SlotIfAllowed(*command, args);
+    if (!slot) break;
+    const bool guarded = writes && !resp::IsHarmlessToRepeat(*command, args);
+    if (!run.Add(parsed.text(), *slot, NilOf(writes ? Sort::kWrite : Sort::kRead, guarded))) break;
+    for (size_t i = 1; guarded && i < command->KeysEnd(args.size()); i += command->key_step())
+      requests_.written().OnTaken(requests_.taken() - 1, *slot, HashOfKey(args[i]));
+    if (meter().Count(*command, args)) meter().Place(requests_.taken());
+    rest.remove_prefix(parsed.text().size());
+  }
+  const uint64_t count = requests_.taken() - first;
+  context_.commands += count;
+  (writes ? context_.writes : context_.reads) += count;
+  writes_in_a_row_ += writes ? count : 0;
+  return input.size() - rest.size();
+}
+
 inline void Dispatcher::Judge(const Command& command, Args args) {
   if (!in_transaction() && command.group == Group::kWrite) {
     if (write_.transaction || write_.changed.size() > kMostKeys) write_ = {};
@@ -253,10 +303,7 @@ void Dispatcher::Submit(Bytes text, Slot slot, Sort sort, bool writes) {
     for (const KeyHash key : write_.changed) requests_.written().OnTaken(requests_.taken(), slot, key);
   }
   requests_.Add(std::move(text), slot, sort, Flags(writes, client_.protocol));
-  const bool versioned = sort == Sort::kWrite && !write_.guarded();
-  requests_.ExpectNil(versioned             ? PendingRequest::Nil::kStale
-                      : sort == Sort::kRead ? PendingRequest::Nil::kAbsent
-                                            : PendingRequest::Nil::kOther);
+  requests_.ExpectNil(NilOf(sort, write_.guarded()));
 }
 
 void Dispatcher::RunOnKeys(const Command& command, Args /*args*/, Slot slot) {

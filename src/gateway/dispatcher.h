@@ -62,6 +62,9 @@ class Dispatcher final : public resp::Intake, Caller {
   // `text` is the command in RESP, and lies in `input`. Returns false, having done nothing, if it waits at the
   // quarantine check.
   [[nodiscard]] bool Dispatch(resp::Args args, std::string_view text, const Bytes& input);
+  // Call it just after a command has become a request. Dispatches those at the start of `input` that are like it, and
+  // returns their size.
+  size_t DispatchRun(std::string_view input);
   // Call it just before a passing refusal of a command whose slot is not known.
   void BarEverySlot(std::string_view error);
   BarredSlots& bars() { return bars_; }
@@ -124,6 +127,8 @@ class Dispatcher final : public resp::Intake, Caller {
   void NoteWhatACrashWouldTake() { open_transaction_.Set(watched_slot(), multi_slot()); }
   // Sets `write_` and `verdict_`, if the command would submit a write or a transaction.
   void Judge(const resp::Command& command, resp::Args args);
+  // Empty unless Intake would take the command and hand it to RunOnKeys.
+  std::optional<Slot> SlotIfAllowed(const resp::Command& command, resp::Args args) const;
   void TurnAway(Slot slot, bool writes);
   uint8_t Flags(bool writes, resp::Protocol protocol) const;
   void Submit(Bytes text, Slot slot, PendingRequest::Sort sort, bool writes);

@@ -122,6 +122,11 @@ class Gateway::Impl final : Switchboard {
     return session != nullptr && session->orders().OnReply(link, header, body, input);
   }
 
+  size_t OnPlainReplies(Link& link, SessionId client, std::string_view frames) override {
+    Session* session = client < seats_.size() ? seats_[client].session.get() : nullptr;
+    return session != nullptr ? session->orders().OnPlainReplies(link, frames) : 0;
+  }
+
   void OnLost(Link& link) override {
     context_.now = context_.runtime.Now();
     ForEach([&link](Session& session) { session.orders().OnLost(link); });

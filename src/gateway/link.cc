@@ -19,6 +19,10 @@ constexpr Duration kPatienceWhenDormant = 10s;
 constexpr size_t kLongestErrorLine = 512;
 // With more in one round, the socket might hold the node up.
 constexpr size_t kAmpleReplyBytes = 64 * kKiB;
+// A client that waits for each reply will soon be back.
+constexpr Duration kPromptFor = 2 * kFlushBeat;
+// So many requests under way pay for the wake-ups of their replies, which then wait for no round.
+constexpr uint64_t kRequestsOfABusyLink = 512;
 
 }  // namespace
 
@@ -43,9 +47,15 @@ size_t Link::OnInput(const Bytes& input) {
     return input.size();
   }
   if (std::exchange(silent_ticks_, 0) >= kSuspectTicks) context_.switchboard.OnNews();
-  if (input.size() >= kAmpleReplyBytes) ReadPromptly();
+  if (input.size() >= kAmpleReplyBytes) ReadPromptly(kPromptFor);
   size_t consumed = 0;
   while (const std::optional<link::Frame> frame = link::PeekFrame(input.view().substr(consumed))) {
+    if (frame->header.kind == link::Kind::kReply) {
+      const size_t taken =
+          context_.switchboard.OnPlainReplies(*this, frame->header.client, input.view().substr(consumed));
+      consumed += taken;
+      if (taken > 0) continue;
+    }
     if (frame->header.size > link::kMaxBodyBytes || (frame->whole() && !OnFrame(*frame, input))) {
       context_.runtime.Count("gateway.protocol_error");
       Close("its answer is malformed");
@@ -59,6 +69,19 @@ size_t Link::OnInput(const Bytes& input) {
   }
   if (retiring_ && requests_ == replies_) Close("a better way to it is open");
   return consumed;
+}
+
+void Link::Pace(Urgency urgency, bool awaited) {
+  run_ = context_.runs;
+  if (settled_told_ != context_.settled_version) TellSettled();
+  output_->Send(urgency);
+  if (requests_ - replies_ >= kRequestsOfABusyLink) {
+    ReadPromptly(kStreamLingers);
+  } else if (awaited) {
+    ReadPromptly(kPromptFor);
+  } else if (context_.streaming && awaited_ == 0 && context_.now >= prompt_until_) {
+    rounds_.Join(*stream_, context_.now);
+  }
 }
 
 void Link::OnErrorLine(std::string_view line) {
@@ -77,13 +100,10 @@ void Link::OnErrorLine(std::string_view line) {
 bool Link::OnFrame(const link::Frame& frame, const Bytes& input) {
   using enum link::Kind;
   const link::Header& header = frame.header;
-  node_time_ = std::max(node_time_, static_cast<uint32_t>(header.number));
+  OnHeader(header);
   if (state_ == State::kGreeting || header.kind == kWelcome) return OnWelcome(input.Share(frame.body));
-  if (header.kind == kReply || header.kind == kRefusal || header.kind == kNeedsRoom) {
-    if ((header.flags & link::kOffBeat) != 0) context_.off_beat_at = context_.now;
-    ++replies_;
+  if (header.kind == kReply || header.kind == kRefusal || header.kind == kNeedsRoom)
     return context_.switchboard.OnReply(*this, header, frame.body, input);
-  }
   if (header.kind == kRollCall) {
     roll_call_ = header.mark;
     Hail(false);

@@ -47,24 +47,31 @@ class Link final : StreamHandler {
   uint32_t node_time() const { return node_time_; }
   // How long requests now wait for the node's loop, as far as that can be told from a wait for one shard.
   Duration WaitInQueue() const;
-  void OnAnswered(Instant sent, bool awaited) {
-    awaited_ -= awaited ? 1 : 0;
+  // So many requests are answered, of which some were `awaited`, and the last had been `sent` then.
+  void OnAnswered(size_t count, size_t awaited, Instant sent) {
+    replies_ += count;
+    awaited_ -= awaited;
     answered_sent_ = sent;
     last_wait_ = context_.now - sent;
+  }
+  // Notes what any frame tells of the node.
+  void OnHeader(const link::Header& header) {
+    node_time_ = std::max(node_time_, static_cast<uint32_t>(header.number));
+    if ((header.flags & link::kOffBeat) != 0) context_.off_beat_at = context_.now;
   }
 
   // The reply to one that is `awaited` is read as soon as it comes. Requires: it is ready.
   void Send(const link::Header& header, const Bytes& body, std::string_view tail, Urgency urgency, bool awaited) {
-    ++requests_;
-    if (settled_told_ != context_.settled_version) TellSettled();
+    Pace(urgency, awaited);
+    Count(awaited);
     output_->Add(header, body, tail);
-    output_->Send(urgency);
-    if (awaited) {
-      ++awaited_;
-      ReadPromptly();
-    } else if (context_.streaming && awaited_ == 0 && context_.now >= prompt_until_) {
-      rounds_.Join(*stream_, context_.now);
-    }
+  }
+  // The same for a small one of the thread's present RequestRun.
+  [[gnu::always_inline]] void SendInRun(const link::Header& header, std::string_view body, Urgency urgency,
+                                        bool awaited) {
+    if (run_ != context_.runs) Pace(urgency, awaited);
+    Count(awaited);
+    output_->AddSmall(header, body);
   }
   bool read_in_rounds() const { return rounds_.holds(context_.now); }
   // The node then need not run that client's scans that wait for its user's rate. It still answers each.
@@ -84,8 +91,6 @@ class Link final : StreamHandler {
  private:
   static constexpr uint32_t kSuspectTicks = 300ms / kLinkTick;
   static constexpr uint64_t kCrowd = 1024;
-  // A client that waits for each reply will soon be back.
-  static constexpr Duration kPromptFor = 2 * kFlushBeat;
 
   size_t OnInput(const Bytes& input) override;
   void OnClosed(const Error& why) override { Close(why.message); }
@@ -99,8 +104,14 @@ class Link final : StreamHandler {
   void End(Ending ending, std::string error);
   void Hail(bool wants_slot_table);
   void TellSettled();
-  void ReadPromptly() {
-    prompt_until_ = context_.now + kPromptFor;
+  void Count(bool awaited) {
+    ++requests_;
+    awaited_ += awaited ? 1 : 0;
+  }
+  // Decides when the next request leaves, and when its reply is read.
+  void Pace(Urgency urgency, bool awaited);
+  void ReadPromptly(Duration length) {
+    prompt_until_ = std::max(prompt_until_, context_.now + length);
     rounds_.Leave(*stream_);
   }
   bool crowded() const { return requests_ - replies_ >= kCrowd; }
@@ -123,6 +134,7 @@ class Link final : StreamHandler {
   uint64_t replies_ = 0;
   uint64_t requests_at_tick_ = 0;
   uint64_t awaited_ = 0;  // Such requests that are under way.
+  uint64_t run_ = 0;      // As Context::runs, when it was last paced.
   RoundMembership rounds_;
   Instant prompt_until_;
   Instant answered_sent_;  // These two are of the request that it answered last.

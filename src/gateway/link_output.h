@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstring>
+
 #include "base/buffer.h"
 #include "gateway/context.h"
 #include "runtime/schedule.h"
@@ -14,19 +16,18 @@ class LinkOutput {
 
   // The frame's body is `body` and then `tail`. Follow it with Send.
   void Add(link::Header header, const Bytes& body, std::string_view tail = {}) {
+    const bool small = body.size() < resp::kSmallBytes;
     header.size = static_cast<uint32_t>(body.size() + tail.size());
-    const std::string_view copied = body.size() < resp::kSmallBytes ? body.view() : "";
-    char* const frame = frames_.Room(sizeof(header) + copied.size());
-    // The header comes last, since to read it just after its fields were set stalls the processor.
-    copied.copy(frame + sizeof(header), copied.size());
-    RawBytes(header).copy(frame, sizeof(header));
-    frames_.Advance(sizeof(header) + copied.size());
-    if (copied.size() < body.size()) {
+    Append(header, small ? body.view() : "");
+    if (!small) {
       Flush();
       stream_.WriteShared(body);
     }
     if (!tail.empty()) frames_.Append(tail);
-    if (frames_.size() >= kFullBytes) Flush();
+  }
+  [[gnu::always_inline]] void AddSmall(link::Header header, std::string_view body) {
+    header.size = static_cast<uint32_t>(body.size());
+    Append(header, body);
   }
 
   void Send(Urgency urgency) {
@@ -40,10 +41,19 @@ class LinkOutput {
   }
 
  private:
-  // A larger packet costs no less for each byte.
-  static constexpr size_t kFullBytes = 48 * kKiB;
+  static constexpr size_t kFullBytes = 64 * kKiB;
   // From here on, a node gains more by starting on the requests than a packet costs.
   static constexpr size_t kAmpleBytes = 8 * kKiB;
+
+  [[gnu::always_inline]] void Append(const link::Header& header, std::string_view body) {
+    const size_t bytes = sizeof(header) + body.size();
+    if (frames_.size() + bytes > kFullBytes) Flush();
+    char* const frame = frames_.Room(bytes);
+    // The header comes last, since to read it just after its fields were set stalls the processor.
+    body.copy(frame + sizeof(header), body.size());
+    std::memcpy(frame, &header, sizeof(header));
+    frames_.Advance(bytes);
+  }
 
   void SendAtNextRound() {
     if (std::exchange(awaits_round_, true)) return;
@@ -63,9 +73,16 @@ class LinkOutput {
     std::exchange(due_, false) || frames_.size() >= kAmpleBytes || !BeatCanWait() ? Flush() : SendAtNextRound();
   }
 
-  void Flush() {
-    if (!frames_.empty()) stream_.Write(frames_.view());
-    frames_.Clear();
+  // Many frames go with their buffer, which spares a copy.
+  [[gnu::noinline]] void Flush() {
+    if (frames_.size() >= kFullBytes / 4) {
+      const auto full = std::make_shared<Buffer>(std::exchange(frames_, {}));
+      stream_.WriteShared(Bytes(full, full->view()));
+      frames_.Room(kFullBytes);
+    } else if (!frames_.empty()) {
+      stream_.Write(frames_.view());
+      frames_.Clear();
+    }
   }
 
   Context& context_;

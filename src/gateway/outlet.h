@@ -53,10 +53,6 @@ class Outlet {
     if (!tail_.empty()) EndPiece();
     pieces_.push_back(std::move(bytes));
   }
-  void WriteOks(Stream* stream, size_t count) {
-    if (!kept_from_ || stream == nullptr) return resp::WriteOks(stream, count);
-    for (; count > 0; --count) Write(*stream, "+OK\r\n");
-  }
 
  private:
   void EndPiece() {

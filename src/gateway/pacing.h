@@ -2,9 +2,8 @@
 
 // A packet, with the wake-ups at both its ends, costs as much as dozens of writes. So while a stream of writes passes
 // through a thread, clients that don't wait for each reply are served in rounds. A round reads their sockets and the
-// links, and sends all that has come of it. There is one just before each beat of the nodes, and a busy thread has
-// another halfway between. So a write loses at most a beat, on its way out, and a read two. Clients that wait for their
-// replies are served at once. See journal/gateway-rounds.md.
+// quiet links, and sends all that has come of it. There is one before each beat of the nodes, so a request loses at
+// most a beat each way. Clients that wait for their replies are served at once. See journal/gateway-rounds.md.
 
 #include <cstdint>
 
@@ -19,7 +18,7 @@ inline constexpr size_t kClientsOfACrowd = 256;
 // For how long either is taken to go on. It spans the lulls between an owner's commits.
 inline constexpr Duration kStreamLingers = 32ms;
 
-inline constexpr Duration kRoundGap = kFlushBeat / 2;  // The shorter one.
+inline constexpr Duration kRoundGap = kFlushBeat / 2;  // What is put off runs halfway between rounds too.
 inline constexpr Duration kLeadOfBeat = 1ms;
 inline void AtNextRound(Runtime& runtime, Task task) { AtNextBeat(runtime, kRoundGap, std::move(task), kLeadOfBeat); }
 
@@ -61,7 +60,10 @@ class ClientPace {
   void OnInput(const Input& input, Instant now) {
     if (input.overlaps && (input.writes == 0 || ++overlaps_ > kInputsToJudge)) overlaps_until_ = now + kMemory;
     if (input.overlaps || input.reads + input.writes > 1) pipelines_until_ = now + kMemory;
-    if (input.ample || (input.reads >= kReadsOfABatch && input.reads > input.writes)) eager_until_ = now + kMemory;
+    if (input.reads + input.writes == 0 && !input.ample) return;
+    const bool batch = input.ample || (input.reads >= kReadsOfABatch && input.reads > input.writes);
+    batches_ = std::clamp(batches_ + (batch ? 2 : -1), 0, 2 * kBatchesOfTheEager);
+    if (batch && batches_ >= kBatchesOfTheEager) eager_until_ = now + kMemory;
   }
 
   // Whether it can wait for rounds.
@@ -73,10 +75,13 @@ class ClientPace {
   // Such a reader pays for its own packets, and rounds would cap its rate if it keeps a fixed number of reads in
   // flight.
   static constexpr uint64_t kReadsOfABatch = 16;
+  // One batch may only be what piled up in a pause, such as behind a scan.
+  static constexpr int kBatchesOfTheEager = 3;
   // The admission queue knows a writer that has a pace of its own by its small inputs, which rounds would join.
   static constexpr uint64_t kInputsToJudge = 64;
 
   uint64_t overlaps_ = 0;
+  int batches_ = 0;  // Each adds two, and any other input takes one off.
   Instant overlaps_until_;
   Instant pipelines_until_;
   Instant eager_until_;

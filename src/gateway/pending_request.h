@@ -47,6 +47,7 @@ struct PendingRequest {
   bool lone : 1 = false;        // As in Context::lone_requests.
   bool lost : 1 = false;        // The link of its last sending ended before the reply came.
   bool withheld : 1 = false;    // It is not run any more. While it is in doubt, owners are only asked for its receipt.
+  bool copied : 1 = false;      // Its reply lies in RequestTexts, and is charged for as long as its chunk is.
   uint8_t owners_outlived = 0;  // Before that sending.
 
   // How many owners have lost the shard while they held it, if it is now routed by this epoch.

@@ -35,9 +35,9 @@ class ReplyRoom {
     gauge.small_in_a_row = 0;
   }
 
-  void Reserve(uint8_t room) {
-    reserved_bytes_ += BytesOf(room);
-    context_.reserved_bytes += BytesOf(room);
+  void Reserve(uint8_t room, size_t count = 1) {
+    reserved_bytes_ += count * BytesOf(room);
+    context_.reserved_bytes += count * BytesOf(room);
   }
   void Unreserve(uint8_t room) {
     reserved_bytes_ -= BytesOf(room);
@@ -62,7 +62,9 @@ class ReplyRoom {
     return bytes <= context_.most_client_reply_bytes &&
            context_.reply_bytes + context_.reserved_bytes + kShares * bytes <= context_.PipelineRoom();
   }
-  bool Fits(uint8_t room) const { return IsShare(held_bytes_ + reserved_bytes_ + unsent_bytes_ + BytesOf(room)); }
+  bool Fits(uint8_t room, size_t count = 1) const {
+    return IsShare(held_bytes_ + reserved_bytes_ + unsent_bytes_ + count * BytesOf(room));
+  }
 
  private:
   static constexpr uint8_t kSmallRepliesPerStep = 16;

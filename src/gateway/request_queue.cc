@@ -10,8 +10,8 @@ namespace {
 using State = PendingRequest::State;
 
 constexpr uint64_t kLeastWindow = resp::kMaxCommandsInFlight / 8;
-constexpr uint64_t kFewReplies = 8;
-constexpr size_t kOrderOverhead = 2 * sizeof(PendingRequest);
+constexpr size_t kPlainReplyBytes = 4 * kKiB;
+constexpr std::string_view kOkReply = "+OK\r\n";
 
 const Bytes kNoText;
 
@@ -73,35 +73,18 @@ void RequestQueue::NoteUnsettled(Settled& settled) {
   }
 }
 
-PendingRequest& RequestQueue::Push() {
-  ring_.MakeRoom(head_, tail_);
-  PrefetchBytes(&At(tail_ + 2), sizeof(PendingRequest));
-  PendingRequest& pending = At(tail_++);
-  pending.next = 0;
-  pending.nil = PendingRequest::Nil::kOther;
-  pending.number = context_.next_number;
-  return pending;
-}
-
 void RequestQueue::Add(Bytes text, Slot slot, PendingRequest::Sort sort, uint8_t flags,
                        std::unique_ptr<PendingRequest::Question> question) {
   const uint64_t sequence = tail_;
-  PendingRequest& pending = Push();
-  request_bytes_ += kOrderOverhead + text.size();
-  context_.request_bytes += kOrderOverhead + text.size();
-  context_.order_bytes += kOrderOverhead + text.size();
+  PendingRequest& pending = Push() = {.number = context_.next_number};
+  ChargeRequest(kOrderOverhead + text.size());
   pending.text =
       RequestTexts::Takes(text.view()) ? Bytes(nullptr, texts_.Copy(text.view(), sequence)) : std::move(text);
   pending.question = std::move(question);
   pending.slot = slot;
-  pending.state = State::kHeld;
   pending.sort = sort;
   pending.flags = flags;
-  pending.room = 0;
-  pending.needed_bytes = 0;
   pending.waited_ms = static_cast<uint32_t>(outage_clock_.Waited(context_.now) / 1ms);
-  pending.in_doubt = pending.lost = pending.withheld = false;
-  pending.owners_outlived = 0;
   if (pending.writes()) ++context_.next_number;
 
   if (SendWithoutLane(pending)) return;
@@ -154,10 +137,8 @@ RequestQueue::Lane& RequestQueue::JoinLane(uint64_t sequence) {
 }
 
 void RequestQueue::AddReply(Bytes reply) {
-  PendingRequest& pending = Push();
   room_.Hold(reply.size());
-  pending.text = std::move(reply);
-  pending.state = State::kDone;
+  Push() = {.text = std::move(reply), .number = context_.next_number, .sent = context_.now, .state = State::kDone};
   context_.switchboard.Wake(session_);
 }
 
@@ -166,6 +147,12 @@ uint64_t RequestQueue::Unfinished(uint64_t sequence) {
     if (At(sequence).next == 0) return kNone;
   }
   return sequence;
+}
+
+void RequestQueue::ChargeRequest(size_t bytes) {
+  request_bytes_ += bytes;
+  context_.request_bytes += bytes;
+  context_.order_bytes += bytes;
 }
 
 void RequestQueue::ReleaseRequest(size_t bytes) {
@@ -189,7 +176,7 @@ void RequestQueue::Land(Lane& lane, PendingRequest& pending) {
   Land(pending);
 }
 
-void RequestQueue::Land(PendingRequest& pending) {
+[[gnu::always_inline]] inline void RequestQueue::Land(PendingRequest& pending) {
   context_.writes_under_way -= pending.writes() ? 1 : 0;
   context_.lone_requests -= pending.lone ? 1 : 0;
   if (pending.sort == PendingRequest::Sort::kScan) {
@@ -288,7 +275,7 @@ void RequestQueue::Send(uint64_t sequence, const Router::Route& route, bool lead
                     .mark = route.mark,
                     .number = pending.number},
                    pending.withheld ? kNoText : pending.text, pending.in_doubt ? RawBytes(first_sent) : "",
-                   UrgencyOf(pending), pending.awaited);
+                   UrgencyOf(pending.writes(), pending.awaited), pending.awaited);
 }
 
 // A link's replies come in the order of the commands, and what they need has left the cache meanwhile.
@@ -313,20 +300,80 @@ void RequestQueue::TakeReply(PendingRequest& pending, std::string_view body, con
   Finish(pending, exact ? Bytes::Copy(body) : Keep(body, input));
 }
 
+// It does what OnReply does for a request that has no lane.
+size_t RequestQueue::OnPlainReplies(Link& link, std::string_view frames) {
+  if (laned_ == tail_ || !router_.only_notes_positions()) return 0;
+  const auto sequence_of = [this](const link::Header& header) {
+    return head_ + static_cast<uint16_t>(header.sequence - head_);
+  };
+  // Their requests have left the cache since they were sent, so all are fetched before the first is needed.
+  constexpr size_t kMostAtOnce = 64;
+  size_t plain = 0;
+  for (std::string_view rest = frames; plain < kMostAtOnce; ++plain) {
+    const std::optional<link::Frame> frame = link::PeekFrame(rest);
+    if (!frame || frame->header.kind != link::Kind::kReply || frame->header.client != session_ ||
+        frame->header.code != Code() || !frame->whole() || frame->body.size() > kPlainReplyBytes) {
+      break;
+    }
+    const PendingRequest& pending = At(sequence_of(frame->header));
+    PrefetchLine(&pending.text);
+    PrefetchLine(&pending.sent);
+    PrefetchLine(&pending.state);
+    rest.remove_prefix(frame->size());
+  }
+
+  Positions& positions = context_.shared.positions;
+  const size_t shard_count = context_.routing_table.shard_count();
+  const char* next = frames.data();
+  const PendingRequest* last = nullptr;
+  size_t count = 0;
+  size_t awaited = 0;
+  for (; count < plain; ++count) {
+    const auto header = LoadRaw<link::Header>(next);
+    const uint64_t sequence = sequence_of(header);
+    PendingRequest& pending = At(sequence);
+    if (sequence < laned_ || sequence >= tail_ || pending.state != State::kSent || pending.link != &link ||
+        pending.question || pending.sort == PendingRequest::Sort::kScan || !RequestTexts::Takes(pending.text.view()) ||
+        (header.size > 0 && context_.has_large_pool())) {
+      break;
+    }
+    link.OnHeader(header);
+    positions.Note(ShardOf(pending.slot, shard_count), header.mark);
+    awaited += pending.awaited ? 1 : 0;
+    Land(pending);
+    room_.Observe(pending.sort, header.size);
+    std::string_view reply;
+    if (header.size > 0) {
+      reply = replies_.Copy({next + sizeof(header), header.size}, sequence);
+      room_.Hold(reply.size());
+    }
+    pending.text = Bytes(nullptr, reply);
+    pending.copied = true;
+    pending.state = State::kDone;
+    last = &pending;
+    next += sizeof(header) + header.size;
+  }
+  if (count == 0) return 0;
+  link.OnAnswered(count, awaited, last->sent);
+  ReleaseRequest(count * kOrderOverhead);
+  Wake(ReplyCanWait(*last, link));
+  return static_cast<size_t>(next - frames.data());
+}
+
 bool RequestQueue::OnReply(Link& link, const link::Header& header, std::string_view body, const Bytes& input) {
   const uint64_t sequence = head_ + static_cast<uint16_t>(header.sequence - head_);
   if (sequence >= tail_ || At(sequence).state != State::kSent) return false;
   PendingRequest& pending = At(sequence);
   PrefetchAfter(sequence);
   if (pending.link != &link) return false;
-  link.OnAnswered(pending.sent, pending.awaited);
+  link.OnAnswered(1, pending.awaited ? 1 : 0, pending.sent);
   const bool refused = header.kind == link::Kind::kRefusal || (pending.writes() && TakesNoWrites(header.code));
   if (sequence >= laned_) {
     if (header.kind == link::Kind::kReply && !refused && context_.ReplyFits(body.size()) &&
         router_.Accepts(pending, header)) {
       Land(pending);
       TakeReply(pending, body, input);
-      Wake(CanWait(pending) && !link.read_in_rounds());
+      Wake(ReplyCanWait(pending, link));
       return true;
     }
     PutInLanes(tail_);
@@ -358,7 +405,7 @@ bool RequestQueue::OnReply(Link& link, const link::Header& header, std::string_v
     }
     TakeReply(pending, body, input);
   }
-  Settle(pending.slot, lane, CanWait(pending) && !link.read_in_rounds());
+  Settle(pending.slot, lane, ReplyCanWait(pending, link));
   return true;
 }
 
@@ -389,6 +436,7 @@ void RequestQueue::Advance(Stream* output, bool news) {
   }
   written_.OnAnswered(head_);
   ReleaseRequest(texts_.Release(head_));
+  room_.Release(replies_.Release(head_));
   const bool shrunk = ring_.ShrinkIfCrowded(head_, tail_);
   if (shrunk && lanes_.empty()) lanes_ = {};
   if (shrunk || context_.has_large_pool()) Shrink();
@@ -398,29 +446,48 @@ void RequestQueue::Advance(Stream* output, bool news) {
 }
 
 bool RequestQueue::AwaitsRestOfRound() {
-  if (!context_.streaming || !patient_ || tail_ - head_ < 2 * kFewReplies) return false;
-  uint64_t next = head_;
-  while (next < head_ + kFewReplies && At(next).state == State::kDone) ++next;
-  const PendingRequest& awaited = At(next);
-  if (next == head_ || awaited.state != State::kSent || !awaited.writes() || next == head_ + kFewReplies ||
-      awaited.sent - At(head_).sent >= kRoundGap) {
-    return false;
+  if (!context_.streaming || !patient_ || empty() || At(head_).state != State::kDone) return false;
+  const PendingRequest& first = At(head_);
+  for (uint64_t next = head_ + 1;; ++next) {
+    if (next == tail_ || At(next).sent - first.sent >= kRoundGap) return false;
+    if (At(next).state == State::kDone) continue;
+    if (At(next).state != State::kSent || At(next).sort != first.sort) return false;
+    break;
   }
   if (!few_replies_since_) few_replies_since_ = context_.now;
   return context_.now - *few_replies_since_ < kFlushBeat;
 }
 
-void RequestQueue::Deliver(Stream* output) {
-  size_t oks = 0;
-  while (!empty() && At(head_).state == State::kDone) {
-    PendingRequest& pending = At(head_);
-    const bool for_client = output != nullptr && !pending.question;
-    if (pending.text.empty() && !pending.question) {
-      ++oks;
-      ++head_;
+void RequestQueue::DeliverPlain(Stream& output) {
+  Buffer& gathered = context_.replies;
+  const bool full = output.queued_bytes() >= context_.most_client_reply_bytes;
+  uint64_t head = head_;
+  for (; head < tail_ && At(head).state == State::kDone && gathered.size() < resp::kSmallBytes; ++head) {
+    const PendingRequest& pending = At(head);
+    const std::string_view reply = pending.text.view();
+    if (reply.empty() && !pending.question) {
+      gathered.Append(kOkReply);
       continue;
     }
-    outlet_.WriteOks(output, std::exchange(oks, 0));
+    if (!pending.copied || full || reply.starts_with('-')) break;
+    if (IsNil(reply)) {
+      if (head >= whole_from_ && !outlet_.kept_from() && !(streams_ && nils_.Include(pending.nil))) break;
+      nils_.OnGiven(pending.nil);
+    }
+    gathered.Append(reply);
+  }
+  head_ = head;
+  if (!gathered.empty()) outlet_.Write(output, gathered.view());
+  gathered.Clear();
+}
+
+void RequestQueue::Deliver(Stream* output) {
+  while (!empty() && At(head_).state == State::kDone) {
+    const uint64_t before = head_;
+    if (output != nullptr) DeliverPlain(*output);
+    if (head_ != before) continue;
+    PendingRequest& pending = At(head_);
+    const bool for_client = output != nullptr && !pending.question;
     const bool nil = IsNil(pending.text.view());
     const bool waits = nil ? !(streams_ && nils_.Include(pending.nil)) : pending.text.view().starts_with('-');
     if (for_client && head_ >= whole_from_ && waits) outlet_.Keep(given());
@@ -429,12 +496,12 @@ void RequestQueue::Deliver(Stream* output) {
     if (nil) nils_.OnGiven(pending.nil);
     Bytes reply = std::exchange(pending.text, {});
     const std::unique_ptr<PendingRequest::Question> question = std::move(pending.question);
-    room_.Release(reply.size());
+    if (!pending.copied) room_.Release(reply.size());
     ++head_;
     if (output == nullptr) continue;
     if (question) {
       ++questions_answered_;
-      question->done(reply.empty() ? Bytes::Copy("+OK\r\n") : std::move(reply));
+      question->done(reply.empty() ? Bytes::Copy(kOkReply) : std::move(reply));
     } else if (reply.view().starts_with('-')) {
       WriteError(outlet_, *output, reply.view());
     } else if (reply.size() < resp::kSmallBytes) {
@@ -443,13 +510,13 @@ void RequestQueue::Deliver(Stream* output) {
       outlet_.WriteShared(*output, std::move(reply));
     }
   }
-  outlet_.WriteOks(output, oks);
 }
 
 void RequestQueue::Shrink() {
   if (!empty()) return;
   slab_ = {};
   texts_.Shrink();
+  replies_.Shrink();
   if (ring_.Shrink(head_, tail_)) lanes_ = {};
 }
 

@@ -108,6 +108,8 @@ class RequestQueue {
 
   // `body` lies in `input`. Returns false if no such order is under way on the link.
   bool OnReply(Link& link, const link::Header& header, std::string_view body, const Bytes& input);
+  // As Switchboard::OnPlainReplies.
+  size_t OnPlainReplies(Link& link, std::string_view frames);
   void OnLost(Link& link);
 
   // Sends what can be sent, and writes the replies that are due to `output`, which is null once the client is gone.
@@ -118,7 +120,10 @@ class RequestQueue {
   void NoteUnsettled(Settled& settled);
 
  private:
+  friend class RequestRun;
+
   static constexpr uint64_t kNone = UINT64_MAX;
+  static constexpr size_t kOrderOverhead = 2 * sizeof(PendingRequest);
 
   struct Lane {
     uint64_t first = kNone;  // It is not done.
@@ -156,7 +161,15 @@ class RequestQueue {
   static bool TakesNoWrites(Code code) { return code == Code::kReadOnly || code == Code::kLoading; }
 
   PendingRequest& At(uint64_t sequence) { return ring_[sequence]; }
-  PendingRequest& Push();
+  PendingRequest& Push() {
+    constexpr uint64_t kAhead = 4;
+    ring_.MakeRoom(head_, tail_);
+    const char* const ahead = reinterpret_cast<const char*>(&At(tail_ + kAhead));
+    PrefetchLine(ahead);
+    PrefetchLine(ahead + kCacheLineBytes);
+    return At(tail_++);
+  }
+  void ChargeRequest(size_t bytes);
   void ReleaseRequest(size_t bytes);
   void PrefetchAfter(uint64_t sequence);
   // The first from `sequence` on in its lane that is not done.
@@ -172,13 +185,17 @@ class RequestQueue {
   // Call it after orders of the lane have landed or finished. It may erase the lane.
   void Settle(Slot slot, Lane& lane, bool can_wait = false);
   void Wake(bool can_wait);
+  // Whether a reply that has come on the link can wait for the next round. One that may complete a round's can't.
+  bool ReplyCanWait(const PendingRequest& pending, const Link& link) {
+    return CanWait(pending) && !link.read_in_rounds() && !(patient_ && At(head_).state == PendingRequest::State::kDone);
+  }
   // Whether the order, or its reply, can wait for the next round.
   bool CanWait(const PendingRequest& pending) const {
     return context_.streaming && (patient_ || (pending.writes() && room_.awaits_any()));
   }
-  Urgency UrgencyOf(const PendingRequest& pending) const {
-    if (in_round_) return pending.writes() ? Urgency::kByBeat : Urgency::kNow;
-    return pending.awaited ? Urgency::kNow : Urgency::kNextRound;
+  Urgency UrgencyOf(bool writes, bool awaited) const {
+    if (in_round_) return writes ? Urgency::kByBeat : Urgency::kNow;
+    return awaited ? Urgency::kNow : Urgency::kNextRound;
   }
 
   // Returns false if it stopped for want of room. It may erase the lane.
@@ -187,10 +204,12 @@ class RequestQueue {
   void FitWindow();
   void Send(uint64_t sequence, const Router::Route& route, bool leads);
   void Uncramp();
-  // A stream's replies keep their order, so the first owners to commit a round's writes free only a few of them. Those
-  // are not worth a packet, and briefly wait for the rest.
+  // A stream's replies keep their order, so the first owners to answer a round's requests free only a few of them.
+  // Those are not worth a packet, and briefly wait for the rest.
   bool AwaitsRestOfRound();
   void Deliver(Stream* output);
+  // Gives the first replies, as far as they need no care.
+  void DeliverPlain(Stream& output);
 
   // orders_in_trouble.cc has the rest: what waits, is sent again or is given up.
 
@@ -255,6 +274,7 @@ class RequestQueue {
   Ring<Slot> cramped_;  // Lanes that wait for room for a reply.
   ReplyRoom room_{context_};
   RequestTexts texts_{context_.spare_chunks};
+  RequestTexts replies_{context_.spare_chunks};
   Slab slab_;
   OutageClock outage_clock_;
   WrittenKeys written_;

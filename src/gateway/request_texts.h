@@ -11,7 +11,8 @@
 
 namespace tercet::gateway {
 
-// Copies of one client's small requests. They go in the order in which they came, and so need no count of references.
+// Copies of one client's small requests, or of its small replies. They go in about the order in which they came, and so
+// need no count of references.
 class RequestTexts {
  public:
   // Chunks of the full size go back to `spares`, which a thread's clients share.
@@ -21,12 +22,26 @@ class RequestTexts {
 
   std::string_view Copy(std::string_view text, uint64_t sequence) {
     if (text.size() > newest_.text.capacity() - newest_.text.size()) BeginChunk(text.size());
-    newest_.last = sequence;
+    newest_.last = std::max(newest_.last, sequence);
     newest_.text.Append(text);
     const char* end = newest_.text.data() + newest_.text.size();
     if (newest_.text.capacity() == kChunkBytes) PrefetchAhead(end, text.size());
     return {end - text.size(), text.size()};
   }
+
+  // Returns where the copy will be after CopyPromised, before which only this may be called. Requires: `text` follows
+  // the last that is promised in memory.
+  std::string_view Promise(std::string_view text, uint64_t sequence) {
+    if (promised_.size() + text.size() > newest_.text.capacity() - newest_.text.size()) [[unlikely]] {
+      CopyPromised();
+      BeginChunk(text.size());
+    }
+    newest_.last = sequence;
+    const size_t before = promised_.size();
+    promised_ = {text.data() - before, before + text.size()};
+    return {newest_.text.data() + newest_.text.size() + before, text.size()};
+  }
+  void CopyPromised() { newest_.text.Append(std::exchange(promised_, {})); }
 
   // Says that those before `sequence` are no longer needed. Returns how many bytes of them went.
   size_t Release(uint64_t sequence) {
@@ -72,6 +87,7 @@ class RequestTexts {
   std::vector<Buffer>& spares_;
   Ring<Chunk> full_;
   Chunk newest_;
+  std::string_view promised_;
 };
 
 }  // namespace tercet::gateway

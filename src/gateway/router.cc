@@ -10,18 +10,12 @@ namespace {
 constexpr Duration kShunned = 1s;
 // A node that gathers a scan keeps two links to every owner. So all gateways ask the nodes of the same few shards.
 constexpr uint64_t kGatherers = 4;
-constexpr uint8_t kBackupFlags = link::kFromBackup | link::kLocal;
 
 }  // namespace
 
 ShardId Router::ShardOf(const PendingRequest& pending) const {
   if (pending.slot == link::kNoSlot) return *pending.question->shard;
   return tercet::ShardOf(pending.slot, context_.routing_table.shard_count());
-}
-
-Router::Route Router::To(NodeId node, uint8_t flags, uint64_t mark) {
-  NodeRoute& way = link_pool_->WayTo(node);
-  return {way.Want(), flags, mark, &way};
 }
 
 Router::Route Router::Choose(const PendingRequest& pending, Link* busy) {
@@ -43,11 +37,9 @@ Router::Route Router::ToShard(const PendingRequest& pending, ShardId shard) {
     if (const std::optional<Route> route = ToBackup(pending, shard)) return *route;
     if (client_.backups_only()) return {};
   }
-  const resp::SlotTable::Shard& entry = context_.routing_table.slot_table().shards[shard];
-  if (entry.epoch == Epoch()) return {};
   // An owner of an earlier epoch can't know what a later one did with the write.
-  if (pending.in_doubt && entry.epoch.number < pending.mark) return {};
-  return To(entry.owner, pending.flags & ~kBackupFlags, entry.epoch.number);
+  if (pending.in_doubt && context_.routing_table.slot_table().shards[shard].epoch.number < pending.mark) return {};
+  return ToOwner(shard, pending.flags);
 }
 
 std::optional<Router::Route> Router::ToBackup(const PendingRequest& pending, ShardId shard) {

@@ -28,6 +28,11 @@ class Router {
 
   // `busy` is the link on which the orders before it, of its slot, are under way.
   Route Choose(const PendingRequest& pending, Link* busy);
+  // Requires: the slot table has such a shard.
+  Route ToOwner(ShardId shard, uint8_t flags) {
+    const resp::SlotTable::Shard& entry = context_.routing_table.slot_table().shards[shard];
+    return entry.epoch == Epoch() ? Route() : To(entry.owner, flags & ~kBackupFlags, entry.epoch.number);
+  }
   // For a client, about a route that has no link.
   std::string Obstacle(const Route& route) const;
   bool Hopeless(const Route& route) const {
@@ -41,6 +46,8 @@ class Router {
 
   // Takes note of a reply, before the client sees it. Returns false if it is too old to be shown.
   bool Accepts(const PendingRequest& pending, const link::Header& reply);
+  // Whether that has nothing to do for owners' replies about slots but to note their positions.
+  bool only_notes_positions() const { return !client_.read_mode.local_since && doubts_.empty(); }
   // Returns whether another node may be tried at once.
   bool OnTurnedBack(const PendingRequest& pending);
 
@@ -51,7 +58,12 @@ class Router {
   bool ReachesDoubts();
 
  private:
-  Route To(NodeId node, uint8_t flags, uint64_t mark = 0);
+  static constexpr uint8_t kBackupFlags = link::kFromBackup | link::kLocal;
+
+  Route To(NodeId node, uint8_t flags, uint64_t mark = 0) {
+    NodeRoute& way = link_pool_->WayTo(node);
+    return {way.Want(), flags, mark, &way};
+  }
   std::optional<Route> ToBackup(const PendingRequest& pending, ShardId shard);
   ShardId ShardOf(const PendingRequest& pending) const;
   Route ToShard(const PendingRequest& pending, ShardId shard);

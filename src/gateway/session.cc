@@ -206,8 +206,11 @@ size_t Session::Consume(const Bytes& input) {
     const std::string_view rest = input.view().substr(consumed_ - before);
     const resp::Parsed parsed = parser_.Next(rest, dispatcher_.is_trusted(), context_.words);
     if (parsed.kind == resp::Parsed::Kind::kCommand) {
+      const uint64_t taken = orders().taken();
       paused_ = !Run(rest.substr(0, parsed.size), input);
       if (paused_) break;
+      if (parsed.size < rest.size() && orders().taken() == taken + 1)
+        consumed_ += dispatcher_.DispatchRun(rest.substr(parsed.size));
     } else if (parsed.kind == resp::Parsed::Kind::kIncomplete && !context_.RequestFits(parsed.size) &&
                parser_.can_abandon()) {
       // Waiting for room could deadlock, with the memory full of halves of commands.

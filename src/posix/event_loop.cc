@@ -17,9 +17,10 @@ namespace {
 constexpr size_t kWatcherBytes = 320;  // About a connection's.
 
 constexpr Duration kStreamGap = 1ms;
-constexpr Duration kLeadOfBeat = 1ms;
-// If the input of a beat takes longer, what comes of it would miss that beat.
-constexpr Duration kLongestLook = 700us;
+constexpr Duration kLeastLeadOfBeat = 1ms;
+constexpr Duration kMostLeadOfBeat = 3ms;
+// A longer look takes several turns, so that its first output can be worked on meanwhile, and others are served.
+constexpr Duration kLongestLookInATurn = 800us;
 
 // Each watcher makes a system call, which is time enough for the next two to arrive from memory.
 template <class Item, class Projection>
@@ -93,8 +94,10 @@ void EventLoop::Rewatch(int fd, uint32_t events, Watcher& watcher) {
 void EventLoop::Unwatch(int fd, Watcher& watcher) {
   epoll_ctl(EpollOf(fd), EPOLL_CTL_DEL, fd, nullptr);
   at_beats_.erase(fd);
-  for (epoll_event& event : ready_) {
-    if (event.data.ptr == &watcher) event.data.ptr = nullptr;
+  for (const std::span<epoll_event> events : {ready_, looked_rest_}) {
+    for (epoll_event& event : events) {
+      if (event.data.ptr == &watcher) event.data.ptr = nullptr;
+    }
   }
 }
 
@@ -112,23 +115,29 @@ void EventLoop::WatchAtBeats(int fd, uint32_t events, Watcher& watcher, Duration
 
 void EventLoop::AwaitBeat() {
   if (at_beats_.empty() || std::exchange(awaits_beat_, true)) return;
-  const Duration wall = std::chrono::system_clock::now().time_since_epoch();
-  const Duration cost_of_beat = (look_cost_ + earlier_look_cost_) / (looks_twice_ ? 1 : 2);
-  looks_twice_ = cost_of_beat > kLongestLook;
-  const Duration gap = looks_twice_ ? kFlushBeat / 2 : kFlushBeat;
-  After(gap - (wall + kLeadOfBeat) % gap, [this] { OnBeat(); });
+  const Instant now = BootClock();
+  const Instant next = now + kFlushBeat - std::chrono::system_clock::now().time_since_epoch() % kFlushBeat;
+  beat_ = next - beat_ < kFlushBeat / 2 ? next + kFlushBeat : next;
+  // The output of a look takes about half as long again.
+  const Duration lead = std::clamp(usual_look_cost_ * 3 / 2, kLeastLeadOfBeat, kMostLeadOfBeat);
+  After(beat_ - lead - now, [this] { BeginLook(); });
 }
 
-void EventLoop::OnBeat() {
+void EventLoop::BeginLook() {
+  looked_.resize(at_beats_.size() + 1);
+  const int count = epoll_wait(beat_epoll_.get(), looked_.data(), static_cast<int>(looked_.size()), 0);
+  looked_rest_ = std::span(looked_).first(std::max(count, 0));
+  GoOnLooking();
+}
+
+void EventLoop::GoOnLooking() {
+  const Duration used = ThreadCpuTime();
+  const Instant until = BootClock() + kLongestLookInATurn;
+  while (!looked_rest_.empty() && BootClock() < until) DeliverNext(looked_rest_);
+  look_cost_ += ThreadCpuTime() - used;
+  if (!looked_rest_.empty()) return After({}, [this] { GoOnLooking(); });
+  usual_look_cost_ += (std::exchange(look_cost_, {}) - usual_look_cost_) / 8;
   awaits_beat_ = false;
-  const Duration began = ThreadCpuTime();
-  const int most = static_cast<int>(events_.size());
-  for (size_t rounds = at_beats_.size() / events_.size() + 1; rounds > 0; --rounds) {
-    const int count = epoll_wait(beat_epoll_.get(), events_.data(), most, 0);
-    Deliver(count);
-    if (count < most) break;
-  }
-  earlier_look_cost_ = std::exchange(look_cost_, ThreadCpuTime() - began);
   const Instant now = BootClock();
   std::erase_if(at_beats_, [&](const auto& entry) {
     return entry.second.until <= now && MoveWatch(entry.first, entry.second.event, beat_epoll_, epoll_);
@@ -195,16 +204,14 @@ void EventLoop::Poll() {
     const std::lock_guard lock(mutex_);
     asleep_ = false;
   }
-  Deliver(count);
+  for (ready_ = std::span(events_).first(std::max(count, 0)); !ready_.empty();) DeliverNext(ready_);
 }
 
-void EventLoop::Deliver(int count) {
-  for (ready_ = std::span(events_).first(std::max(count, 0)); !ready_.empty();) {
-    const epoll_event event = ready_.front();
-    ready_ = ready_.subspan(1);
-    PrefetchNext(ready_, WatcherOf);
-    if (event.data.ptr != nullptr && !halted_) WatcherOf(event)->OnEvents(event.events);
-  }
+void EventLoop::DeliverNext(std::span<epoll_event>& events) {
+  const epoll_event event = events.front();
+  events = events.subspan(1);
+  PrefetchNext(events, WatcherOf);
+  if (event.data.ptr != nullptr && !halted_) WatcherOf(event)->OnEvents(event.events);
 }
 
 bool EventLoop::PrepareToSleep() {

@@ -42,8 +42,8 @@ class EventLoop {
   // Also cancels events that this turn has yet to deliver.
   void Unwatch(int fd, Watcher& watcher);
 
-  // For this long, the descriptor does not wake the loop, which looks at it only a millisecond before each kFlushBeat,
-  // and halfway between those while there is much to read. Zero ends that. Requires: it is watched, for these events.
+  // For this long, the descriptor does not wake the loop, which looks at it only once in each kFlushBeat, early enough
+  // to be done by the beat. Zero ends that. Requires: it is watched, for these events.
   void WatchAtBeats(int fd, uint32_t events, Watcher& watcher, Duration length);
 
   // Holds a loop that would wake more often than this, for long, to one turn in each `gap`.
@@ -87,9 +87,10 @@ class EventLoop {
 
   int EpollOf(int fd) const { return at_beats_.contains(fd) ? beat_epoll_.get() : epoll_.get(); }
   void AwaitBeat();
-  void OnBeat();
-  // Of the first `count` of `events_`.
-  void Deliver(int count);
+  void BeginLook();
+  void GoOnLooking();
+  // Takes the first of `events`.
+  void DeliverNext(std::span<epoll_event>& events);
 
   void Poll();
   void AwaitTurn();
@@ -104,9 +105,11 @@ class EventLoop {
   Fd beat_epoll_;
   std::map<int, AtBeats> at_beats_;
   bool awaits_beat_ = false;
-  bool looks_twice_ = false;  // In each beat.
-  Duration look_cost_{};
-  Duration earlier_look_cost_{};
+  Instant beat_;  // The latest for which a look was planned.
+  std::vector<epoll_event> looked_;
+  std::span<epoll_event> looked_rest_;  // Those that have yet to be delivered.
+  Duration look_cost_{};                // Of the present look, so far.
+  Duration usual_look_cost_{};
   Fd alarm_;
   Fd doorbell_;
   std::array<epoll_event, 512> events_{};

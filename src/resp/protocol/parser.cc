@@ -1,15 +1,14 @@
 #include "resp/protocol/parser.h"
 
 #include <algorithm>
-#include <bit>
 #include <charconv>
 #include <utility>
 
 #include "base/ids.h"
 #include "base/prefetch.h"
-#include "base/raw.h"
 #include "base/units.h"
 #include "resp/protocol/bounds.h"
+#include "resp/protocol/short_command.h"
 
 namespace tercet::resp {
 namespace {
@@ -27,21 +26,6 @@ constexpr Parsed kBadLength{Kind::kBroken, 0, "ERR Protocol error: invalid bulk 
 constexpr Parsed kUntrusted{Kind::kBroken, 0, "NOAUTH Authentication required before a command of this size."};
 
 enum class Header : uint8_t { kRead, kIncomplete, kBad };
-
-// The usual header has one to four digits. Their number can't be foreseen, so they are read with no branch on it.
-[[gnu::always_inline]] inline bool ReadShortHeader(std::string_view input, char type, size_t& position,
-                                                   size_t& number) {
-  if (input.size() - position < sizeof(uint64_t) || input[position] != type) return false;
-  const uint64_t text = LoadRaw<uint64_t>(input.data() + position) >> 8;
-  const uint32_t values = static_cast<uint32_t>(text) ^ 0x30303030;
-  const int bits = std::countr_zero((values | (values + 0x06060606)) & 0xf0f0f0f0) & ~7;  // Of the leading digits.
-  if (bits == 0 || static_cast<uint16_t>(text >> bits) != ('\r' | '\n' << 8)) return false;
-  const uint32_t digits = values << (32 - bits);
-  const uint32_t pairs = digits * 10 + (digits >> 8);
-  number = (pairs & 0xff) * 100 + (pairs >> 16 & 0xff);
-  position += 3 + bits / 8;
-  return true;
-}
 
 [[gnu::always_inline]] inline Header ReadAnyHeader(std::string_view input, char type, size_t& position,
                                                    size_t& number) {
@@ -62,7 +46,11 @@ enum class Header : uint8_t { kRead, kIncomplete, kBad };
 
 // Reads a line such as "$12\r\n" at `position`, and steps over it.
 [[gnu::always_inline]] inline Header ReadHeader(std::string_view input, char type, size_t& position, size_t& number) {
-  return ReadShortHeader(input, type, position, number) ? Header::kRead : ReadAnyHeader(input, type, position, number);
+  const char* at = input.data() + position;
+  if (!ReadShortHeader(at, input.data() + input.size(), type, number))
+    return ReadAnyHeader(input, type, position, number);
+  position = static_cast<size_t>(at - input.data());
+  return Header::kRead;
 }
 
 bool IsSpace(char c) { return c == ' ' || (c >= '\t' && c <= '\r'); }
