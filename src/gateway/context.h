@@ -15,7 +15,6 @@
 #include "resp/protocol/admission_queue.h"
 #include "resp/protocol/bounds.h"
 #include "resp/protocol/parser.h"
-#include "resp/protocol/short_command.h"
 #include "runtime/schedule.h"
 
 namespace tercet::gateway {
@@ -93,7 +92,6 @@ struct Context {
   bool streaming = false;            // As of the latest input.
   std::vector<Buffer> spare_chunks;  // For RequestTexts.
   resp::Words words;                 // Reused by every command.
-  resp::ShortCommand short_command;  // Likewise.
   Buffer replies;                    // Small ones are gathered here, on their way to one client.
   resp::Recorder recorder{shared.activity};
 

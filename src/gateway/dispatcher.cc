@@ -204,7 +204,7 @@ size_t Dispatcher::DispatchRun(std::string_view input) {
   RequestRun run(requests_);
   const bool writes = run.writes();
   if (writes && !quarantine_check_.open()) return 0;
-  resp::ShortCommand& parsed = context_.short_command;
+  resp::ShortCommand& parsed = context_.words.short_command;
   const uint64_t first = requests_.taken();
   std::string_view rest = input;
   std::string_view name;

@@ -2,8 +2,9 @@
 
 // A packet, with the wake-ups at both its ends, costs as much as dozens of writes. So while a stream of writes passes
 // through a thread, clients that don't wait for each reply are served in rounds. A round reads their sockets and the
-// quiet links, and sends all that has come of it. There is one before each beat of the nodes, so a request loses at
-// most a beat each way. Clients that wait for their replies are served at once. See journal/gateway-rounds.md.
+// quiet links, and sends all that has come of it. There is one before each beat of the nodes, so a write loses at most
+// a beat each way. Clients that only read are read in every second round. Clients that wait for their replies are
+// served at once. See journal/gateway-rounds.md.
 
 #include <cstdint>
 
@@ -34,17 +35,20 @@ class RoundMembership {
  public:
   bool holds(Instant now) const { return now < until_; }
 
-  void Join(Stream& stream, Instant now) {
-    if (until_ - now > kStreamLingers / 2) return;
+  Duration period() const { return period_; }
+
+  void Join(Stream& stream, Instant now, Duration period = kFlushBeat) {
+    if (std::exchange(period_, period) == period && until_ - now > kStreamLingers / 2) return;
     until_ = now + kStreamLingers;
-    stream.ReadAtBeats(kStreamLingers);
+    stream.ReadAtBeats(kStreamLingers, period);
   }
   void Leave(Stream& stream) {
-    if (std::exchange(until_, {}) != Instant()) stream.ReadAtBeats({});
+    if (std::exchange(until_, {}) != Instant()) stream.ReadAtBeats({}, period_);
   }
 
  private:
   Instant until_;
+  Duration period_ = kFlushBeat;
 };
 
 // What a client's recent input says of its patience.
@@ -60,30 +64,34 @@ class ClientPace {
   void OnInput(const Input& input, Instant now) {
     if (input.overlaps && (input.writes == 0 || ++overlaps_ > kInputsToJudge)) overlaps_until_ = now + kMemory;
     if (input.overlaps || input.reads + input.writes > 1) pipelines_until_ = now + kMemory;
-    if (input.reads + input.writes == 0 && !input.ample) return;
-    const bool batch = input.ample || (input.reads >= kReadsOfABatch && input.reads > input.writes);
-    batches_ = std::clamp(batches_ + (batch ? 2 : -1), 0, 2 * kBatchesOfTheEager);
-    if (batch && batches_ >= kBatchesOfTheEager) eager_until_ = now + kMemory;
+    if (input.writes > 0) writes_until_ = now + kMemory;
+    if (!input.ample && (input.reads < kReadsOfABatch || input.reads <= input.writes)) return;
+    // One batch may only be what piled up in a pause, such as behind a scan.
+    eager_until_ = now + (now - std::exchange(batch_at_, now) < kEagerFor ? kEagerFor : kFlushBeat);
   }
 
   // Whether it can wait for rounds.
   bool patient(Instant now) const { return now < overlaps_until_ && now >= eager_until_; }
+  // A client's reads are few for each packet, and have no beat to meet.
+  Duration period(Instant now) const { return now < writes_until_ ? kFlushBeat : 2 * kFlushBeat; }
   bool pipelines(Instant now) const { return now < pipelines_until_; }
 
  private:
   static constexpr Duration kMemory = 1s;
+  // After batch upon batch. It is short, since all of a thread's clients send batches while it catches up after a
+  // stall.
+  static constexpr Duration kEagerFor = 100ms;
   // Such a reader pays for its own packets, and rounds would cap its rate if it keeps a fixed number of reads in
   // flight.
   static constexpr uint64_t kReadsOfABatch = 16;
-  // One batch may only be what piled up in a pause, such as behind a scan.
-  static constexpr int kBatchesOfTheEager = 3;
   // The admission queue knows a writer that has a pace of its own by its small inputs, which rounds would join.
   static constexpr uint64_t kInputsToJudge = 64;
 
   uint64_t overlaps_ = 0;
-  int batches_ = 0;  // Each adds two, and any other input takes one off.
   Instant overlaps_until_;
   Instant pipelines_until_;
+  Instant writes_until_;
+  Instant batch_at_;
   Instant eager_until_;
 };
 

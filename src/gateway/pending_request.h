@@ -50,6 +50,16 @@ struct PendingRequest {
   bool copied : 1 = false;      // Its reply lies in RequestTexts, and is charged for as long as its chunk is.
   uint8_t owners_outlived = 0;  // Before that sending.
 
+  // Makes a free place, which has no question, that of a new request. The fields of a sending are set with that.
+  void Reset(uint64_t new_number) {
+    number = new_number;
+    needed_bytes = waited_ms = 0;
+    next = 0;
+    state = State::kHeld;
+    nil = Nil::kOther;
+    room = owners_outlived = 0;
+    in_doubt = awaited = lone = lost = withheld = copied = false;
+  }
   // How many owners have lost the shard while they held it, if it is now routed by this epoch.
   int OwnersOutlived(uint64_t epoch) const {
     return owners_outlived + (lost && (sent_flags & link::kFromBackup) == 0 && epoch > mark ? 1 : 0);

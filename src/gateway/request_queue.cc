@@ -76,7 +76,8 @@ void RequestQueue::NoteUnsettled(Settled& settled) {
 void RequestQueue::Add(Bytes text, Slot slot, PendingRequest::Sort sort, uint8_t flags,
                        std::unique_ptr<PendingRequest::Question> question) {
   const uint64_t sequence = tail_;
-  PendingRequest& pending = Push() = {.number = context_.next_number};
+  PendingRequest& pending = Push();
+  pending.Reset(context_.next_number);
   ChargeRequest(kOrderOverhead + text.size());
   pending.text =
       RequestTexts::Takes(text.view()) ? Bytes(nullptr, texts_.Copy(text.view(), sequence)) : std::move(text);

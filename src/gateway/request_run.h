@@ -61,20 +61,21 @@ class RequestRun {
     const uint64_t number = context_.next_number;
     context_.next_number += writes() ? 1 : 0;
     bytes_ += text.size();
-    queue_.Push() = {.text = Bytes(nullptr, queue_.texts_.Promise(text, sequence)),
-                     .link = route.link,
-                     .mark = route.mark,
-                     .number = number,
-                     .first_sent = {route.mark, route.link->node_time()},
-                     .sent = context_.now,
-                     .slot = slot,
-                     .state = PendingRequest::State::kSent,
-                     .sort = sort_,
-                     .nil = nil,
-                     .flags = flags_,
-                     .sent_flags = route.flags,
-                     .room = room_,
-                     .awaited = awaited_};
+    PendingRequest& pending = queue_.Push();
+    pending.Reset(number);
+    pending.text = Bytes(nullptr, queue_.texts_.Promise(text, sequence));
+    pending.link = route.link;
+    pending.mark = route.mark;
+    pending.first_sent = {route.mark, route.link->node_time()};
+    pending.sent = context_.now;
+    pending.slot = slot;
+    pending.state = PendingRequest::State::kSent;
+    pending.sort = sort_;
+    pending.nil = nil;
+    pending.flags = flags_;
+    pending.sent_flags = route.flags;
+    pending.room = room_;
+    pending.awaited = awaited_;
     route.link->SendInRun({.kind = link::Kind::kRequest,
                            .flags = route.flags,
                            .room = room_,

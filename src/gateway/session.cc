@@ -145,7 +145,7 @@ size_t Session::OnInput(const Bytes& input) {
   input_.Clear();
   if (const uint64_t received = consumed_ + input.size(); received > received_) {
     dispatcher_.connection_tracker().OnInput(received, consumed_ == received_ && dispatcher_.at_rest(),
-                                             in_round ? kFlushBeat : Duration());
+                                             in_round ? rounds_.period() : Duration());
     dispatcher_.quarantine_check().OnInput();
     orders().outage_clock().OnArrival(received, context_.now);
     if (AwaitsProof() && consumed_ == received_) NoteReading();
@@ -368,7 +368,7 @@ void Session::JoinOrLeaveRounds() {
   if (input_.bytes() > kSmallBytes || !(patient || only_writes)) {
     rounds_.Leave(*stream_);
   } else if (patient || dispatcher_.idle()) {
-    rounds_.Join(*stream_, now);
+    rounds_.Join(*stream_, now, pace_.period(now));
   }
 }
 

@@ -90,5 +90,28 @@ TEST(Parser, DamagedInputParsesTheSameHoweverItIsDivided) {
   }
 }
 
+TEST(ShortCommand, TakesOnlyWhatTheParserWouldAndFindsTheSameWords) {
+  std::mt19937 random(1);
+  size_t taken = 0;
+  for (int i = 0; i < 100000; ++i) {
+    const size_t count = 1 + random() % 26;
+    std::string text = "*" + std::to_string(count) + "\r\n";
+    for (size_t word = 0; word < count; ++word) {
+      const size_t length = random() % (random() % 8 == 0 ? 120 : 12);
+      text += "$" + std::to_string(length) + "\r\n" + std::string(length, 'x') + "\r\n";
+    }
+    if (i % 2 == 0) text[random() % text.size()] = "*$\r\n09:/-x"[random() % 10];
+    if (i % 5 == 0) text.resize(1 + random() % text.size());
+    Words words;
+    if (!words.short_command.Parse(text)) continue;
+    ++taken;
+    const Parsed parsed = Parser().Next(text, true, words);
+    ASSERT_EQ(parsed.kind, Parsed::Kind::kCommand) << text;
+    ASSERT_EQ(parsed.size, words.short_command.text().size());
+    ASSERT_TRUE(std::ranges::equal(words.args, words.short_command.args()));
+  }
+  EXPECT_GT(taken, 30000);
+}
+
 }  // namespace
 }  // namespace tercet::resp::parser_test

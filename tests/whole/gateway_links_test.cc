@@ -112,5 +112,23 @@ TEST(ClientPace, RoundsDoNotCapTheRateOfALoaderOrADeepReader) {
   }
 }
 
+TEST(ClientPace, OneBatchAfterAPauseCostsOnlyOneRound) {
+  const Instant now(1h);
+  gateway::ClientPace pace;
+  pace.OnInput({.overlaps = true, .reads = 50}, now);
+  EXPECT_TRUE(pace.patient(now + kFlushBeat));
+  pace.OnInput({.overlaps = true, .reads = 50}, now + 30ms);
+  EXPECT_FALSE(pace.patient(now + 60ms));
+}
+
+TEST(ClientPace, AWriterIsReadBeforeEveryBeat) {
+  const Instant now(1h);
+  gateway::ClientPace pace;
+  pace.OnInput({.overlaps = true, .reads = 3}, now);
+  EXPECT_EQ(pace.period(now), 2 * kFlushBeat);
+  pace.OnInput({.overlaps = true, .reads = 3, .writes = 1}, now);
+  EXPECT_EQ(pace.period(now + 100ms), kFlushBeat);
+}
+
 }  // namespace
 }  // namespace tercet::whole::gateway_links_test

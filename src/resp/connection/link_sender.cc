@@ -181,15 +181,26 @@ bool Sender::TellSlotTable(const Hail& hail) {
 uint64_t Sender::Reply(Header header, resp::Reply* reply, std::string_view plain) {
   header.size = static_cast<uint32_t>(reply != nullptr ? reply->size() : plain.size());
   header.number = links_.time();
+  Buffer& frames = links_.gathered_replies();
+  frames.Append(RawBytes(header));
   if (reply == nullptr) {
-    WriteFrame(*stream_, header, plain);
+    if (!plain.empty()) frames.Append(plain);
+    if (frames.size() >= kSmallBytes) FlushReplies();
   } else {
-    stream_->Write(RawBytes(header));
+    FlushReplies();
     std::move(*reply).WriteTo(*stream_);
+    output_.Set(context_.reply_bytes, stream_->queued_bytes());
   }
   context_.bytes_passed += header.size;
-  if (header.size > 0) output_.Set(context_.reply_bytes, stream_->queued_bytes());
   return ++replies_;
+}
+
+void Sender::FlushReplies() {
+  Buffer& frames = links_.gathered_replies();
+  if (frames.empty()) return;
+  stream_->Write(frames.view());
+  frames.Clear();
+  output_.Set(context_.reply_bytes, stream_->queued_bytes());
 }
 
 void Sender::Tick() {

@@ -46,6 +46,8 @@ class Sender final : StreamHandler {
   void ChargeWaiting(int64_t bytes);
   // The body is `reply` if there is one. Returns how many replies the link has carried.
   uint64_t Reply(Header header, resp::Reply* reply, std::string_view plain);
+  // Call it after the last Reply of a step.
+  void FlushReplies();
   void Forget(uint32_t remote_session);
 
  private:

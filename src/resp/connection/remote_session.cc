@@ -16,6 +16,14 @@ constexpr uint32_t kMostWaitsForFate = 50;
 
 size_t CostOf(const std::optional<Bytes>& body) { return kWaitingOverhead + (body ? body->size() : 0); }
 
+// As ForEachCommand. Nearly every body is one short command.
+template <class Dispatch>
+bool DispatchAll(std::string_view body, Words& words, Dispatch dispatch) {
+  if (!words.short_command.Parse(body) || words.short_command.text().size() < body.size())
+    return ForEachCommand(body, words, dispatch);
+  return dispatch(words.short_command.args(), body);
+}
+
 }  // namespace
 
 RemoteSession::RemoteSession(Context& context, SessionId id, Sender& sender, uint32_t number)
@@ -177,7 +185,7 @@ void RemoteSession::Start(const Header& header, std::optional<std::string_view> 
     auto probe = std::make_shared<ProbeJob>(client_.protocol);
     probe->slot = header.slot;
     pipeline_.Add(std::move(probe));
-  } else if (!ForEachCommand(*body, context_.words, dispatch)) {
+  } else if (!DispatchAll(*body, context_.words, dispatch)) {
     lacks_room ? turn_back("a node's memory for requests is full")
                : dispatcher_.Refuse("ERR the gateway sent a malformed request");
   }
@@ -219,6 +227,7 @@ void RemoteSession::Answer(Job* job, std::string_view plain, LogIndex position) 
 void RemoteSession::Step() {
   pipeline_.Advance(!orphaned_,
                     [this](Job* job, std::string_view plain, LogIndex position) { Answer(job, plain, position); });
+  sender_.FlushReplies();
   dispatcher_.meter().OnReplies(pipeline_.replies_given());
   orphaned_ &= !pipeline_.empty();
   for (; !backlog_.empty() && CanStart(backlog_.front().header, backlog_.front().view()); DropFirstWaiting()) {

@@ -8,7 +8,6 @@
 #include "base/prefetch.h"
 #include "base/units.h"
 #include "resp/protocol/bounds.h"
-#include "resp/protocol/short_command.h"
 
 namespace tercet::resp {
 namespace {

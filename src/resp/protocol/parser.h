@@ -5,12 +5,15 @@
 #include <string_view>
 #include <vector>
 
+#include "resp/protocol/short_command.h"
+
 namespace tercet::resp {
 
 // Where a parsed command's words go. They point into the input, or into `unquoted` for an inline command.
 struct Words {
   std::vector<std::string_view> args;
   std::string unquoted;
+  ShortCommand short_command;  // For those who try that before the Parser.
 };
 
 struct Parsed {
