@@ -85,11 +85,14 @@ class RequestQueue {
   void BeginPipeline(bool whole) { whole_from_ = whole ? tail_ : kNone; }
   // The client streams, so no nil is kept that EarlierNils finds harmless.
   void NoteStream() { streams_ = true; }
-  // Whether the client can wait for rounds, and whether its present input was read in one.
-  void SetPace(bool patient, bool in_round) {
+  // Whether the client can wait for rounds, and whether its present input was read in one. An `unhurried` one only
+  // reads besides.
+  void SetPace(bool patient, bool in_round, bool unhurried) {
+    unhurried_ = unhurried;
     patient_ = patient;
     in_round_ = in_round;
   }
+  bool unhurried() const { return unhurried_; }
   // For the order that has just been added.
   void ExpectNil(PendingRequest::Nil kind) {
     nils_.OnTaken(tail_ - 1, head_);
@@ -281,6 +284,7 @@ class RequestQueue {
   bool streams_ = false;
   bool patient_ = false;
   bool in_round_ = false;
+  bool unhurried_ = false;
   bool hurried_ = false;
   bool spared_ = false;
   bool abandoned_ = false;

@@ -52,9 +52,10 @@ std::optional<Router::Route> Router::ToBackup(const PendingRequest& pending, Sha
   const bool local = !anywhere && (pending.flags & link::kLocal) != 0 && positions.Covers(shard, since);
   const auto flags = static_cast<uint8_t>(local ? pending.flags : pending.flags & ~link::kLocal);
   const std::vector<NodeId>& readers = context_.routing_table.slot_table().shards[shard].readers;
+  // The first costs the cluster least, and a thin stream of reads can't overload it.
+  const uint64_t first = backup_turn_ + ((pending.flags & link::kUnhurried) != 0 ? 0 : session_ + shard);
   for (size_t i = 0; i < readers.size(); ++i) {
-    const resp::SlotTable::Node* node =
-        context_.routing_table.Find(readers[(session_ + shard + backup_turn_ + i) % readers.size()]);
+    const resp::SlotTable::Node* node = context_.routing_table.Find(readers[(first + i) % readers.size()]);
     if (node == nullptr || !node->up) continue;
     const Route route = To(node->id, flags, local ? positions.Highest(shard) : 0);
     if (route.link != nullptr || route.awaited->promising()) return route;

@@ -149,7 +149,7 @@ void RemoteSession::Start(const Header& header, std::optional<std::string_view> 
   if (pipeline_.empty()) pipeline_.OnCaughtUp();
   if (client_.permit != sender_.permit()) client_.permit = sender_.permit();
   client_.protocol = (header.flags & kResp3) != 0 ? Protocol::kResp3 : Protocol::kResp2;
-  client_.read_mode = {.from_backup = (header.flags & kFromBackup) != 0};
+  client_.read_mode = {.from_backup = (header.flags & kFromBackup) != 0, .unhurried = (header.flags & kUnhurried) != 0};
   if ((header.flags & kLocal) != 0) {
     client_.read_mode.local_since = Instant();
     client_.read_mode.at_least = header.mark;

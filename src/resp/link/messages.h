@@ -86,6 +86,8 @@ enum Flag : uint8_t {
   kNeverApplied = 64,  // Of the refusal of such a write: no earlier sending was applied, or can be.
   kOffBeat = 128,      // Of the reply to a write: its node does not now hold a thin stream of writes until the beat.
 };
+// Of a read, as in ReadMode. Older nodes ignore it.
+inline constexpr uint8_t kUnhurried = 128;
 
 // The only flag of a kSettled.
 inline constexpr uint8_t kClientLeft = 1;

@@ -1,0 +1,87 @@
+// Beside a stream of writes, the reads of clients that don't wait for each reply share the packets of the log.
+
+#include "whole/harness/gateway_script.h"
+
+namespace tercet::whole::unhurried_reads_test {
+namespace {
+
+Shape Roomy() {
+  Shape shape{.shards = 4, .writes = 2, .merges = 1, .backups = 2};
+  shape.settings.memtable_bytes = 8 * kMiB;
+  return shape;
+}
+
+class ReadsBesideAStream : public GatewayScript {
+ protected:
+  ReadsBesideAStream() : GatewayScript(Roomy()) {}
+
+  // Writes 100,000 keys a second, and runs `each` every half millisecond. The value of "k" counts those steps.
+  void Stream(Duration length, const std::function<void()>& each) {
+    for (const Instant end = world.Now() + length; world.Now() < end; world.RunFor(500us)) {
+      for (int i = 1; i < kWritesInStep; ++i) app.Send({"SET", std::to_string(i), "v"});
+      app.Send({"SET", "k", std::to_string(++steps)});
+      each();
+    }
+  }
+
+  // Keeps a stream of GETs going, checks their answers, and returns the longest wait for one.
+  Duration ReadAlong(Duration length) {
+    Duration longest{};
+    Stream(length, [&] {
+      reader.Send({"GET", "k"});
+      asked.emplace_back(world.Now(), app.replies_waiting() / kWritesInStep);
+      for (; reader.replies_waiting() > 0; asked.pop_front()) {
+        const std::string value = reader.Next();
+        EXPECT_GE(value == "(nil)" ? 0 : std::stoull(value), asked.front().second);
+      }
+      longest = std::max(longest, world.Now() - asked.front().first);
+    });
+    return longest;
+  }
+
+  static constexpr int kWritesInStep = 50;
+  PlainClient reader{cluster, gateway};
+  std::deque<std::pair<Instant, uint64_t>> asked;  // When, and what had been acknowledged.
+  uint64_t steps = 0;
+};
+
+TEST_F(ReadsBesideAStream, OnAnOwnerTheirEchoesGoWithTheRecordsAndTheirAcknowledgements) {
+  ReadAlong(200ms);
+  const uint64_t reads = world.counter("read.unhurried");
+  const uint64_t echoes = world.counter("log.echo_waited");
+  EXPECT_LT(ReadAlong(200ms), 25ms);
+  EXPECT_GT(world.counter("read.unhurried") - reads, 380U);
+  EXPECT_THAT(world.counter("log.echo_waited") - echoes, testing::AllOf(testing::Ge(15U), testing::Le(51U)));
+}
+
+TEST_F(ReadsBesideAStream, OnABackupTheyWaitForOneSlowBeatAndNeedNoEcho) {
+  ASSERT_EQ(reader.Call({"READONLY"}), "OK");
+  ReadAlong(200ms);
+  const uint64_t reads = world.counter("read.unhurried");
+  EXPECT_LT(ReadAlong(200ms), 25ms);
+  EXPECT_GT(world.counter("read.unhurried") - reads, 380U);
+  EXPECT_EQ(world.counter("gateway.read_left_to_owner"), 0U);
+}
+
+TEST_F(ReadsBesideAStream, TheyDoNotWaitForDisksThatHang) {
+  ReadAlong(200ms);
+  for (const std::string& name : cluster.Nodes()) cluster.host(name).drive().faults().hung = true;
+  EXPECT_LT(ReadAlong(100ms), 50ms);
+}
+
+TEST_F(ReadsBesideAStream, AClientThatWaitsForEachReplyIsAnsweredAtOnce) {
+  ReadAlong(200ms);
+  PlainClient lone(cluster, gateway);
+  int answered = 0;
+  lone.Send({"GET", "k"});
+  Stream(200ms, [&] {
+    if (lone.replies_waiting() == 0) return;
+    lone.Next();
+    ++answered;
+    lone.Send({"GET", "k"});
+  });
+  EXPECT_GT(answered, 100);
+}
+
+}  // namespace
+}  // namespace tercet::whole::unhurried_reads_test
