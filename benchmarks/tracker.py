@@ -42,7 +42,8 @@ def load(link: Connection, count: int, key: Callable[[int], str]) -> None:
 
 
 def write_latencies(cluster: Cluster, during: Callable[[], Any]) -> str:
-    link, done, taken = Connection(cluster), threading.Event(), []
+    link, done = Connection(cluster), threading.Event()
+    taken: list[float] = []
 
     def write() -> None:
         while not done.is_set():
@@ -105,8 +106,8 @@ def time_transactions(cluster: Cluster, meters: int) -> None:
     }
     link = Connection(cluster)
     for at, (name, (form, applied)) in enumerate([*forms.items()] * 3, start=1):
-        texts = ["MULTI\r\n" + form.format(key=f"{{m{n}}}:fw", row=f"fw:{at}:{{m{n}}}", old=f"fw:{at - 1}:{{m{n}}}", at=at)
-                 for n in range(meters)]
+        texts = ["MULTI\r\n" + form.format(key=f"{tag}:fw", row=f"fw:{at}:{tag}", old=f"fw:{at - 1}:{tag}", at=at)
+                 for tag in (f"{{m{number}}}" for number in range(meters))]
         await_hand_offs(cluster)
         began, cpu = time.perf_counter(), cpu_seconds(cluster)
         for first in range(0, meters, PIPELINE):

@@ -29,8 +29,8 @@ error stands. A count that fails is not charged to `scan-rate`, like any failed 
 | A million in one tag | 717 and 1,023 ms | 434 and 486 ms | 1.0 ms |
 
 Those keys had been handed off. Just after they were written, the medians for a million were 447 to 677 ms and the worst
-was 1,256 ms. One count of 100 keys straight after the load took 380 ms, which was not explained. Each key still becomes
-a row at its holder and its owner, at about 0.45 us, where decoding it should take a tenth of that.
+was 1,256 ms. One count of 100 keys straight after the load took 380 ms, probably as the first scan waits for the
+directory of tags. Each key still becomes a row at its holder and its owner, at about 0.45 us, where decoding it should take a tenth of that.
 
 ## Conditions
 

@@ -29,12 +29,16 @@ store.setMany(keys.map(key => ({key, value: 1}))).then(async () => {
 """
 
 
+def number_from(*command, **options):
+    return int(subprocess.check_output(command, **options))
+
+
 @known("FW1", seconds=10)
 def test_the_counter_of_django_redis_counts_every_call(tmp_path):
     need(subprocess.run([DEBIANS_PYTHON, "-c", "import django_redis"]).returncode == 0, "python3-django-redis")
     with Cluster(tmp_path / "cluster", gateway=1, shards=4) as cluster:
         url = f"redis://{cluster.host}:{cluster.port}/0"
-        alone, together = (int(subprocess.check_output([DEBIANS_PYTHON, "-c", DJANGO, url, threads])) for threads in "18")
+        alone, together = (number_from(DEBIANS_PYTHON, "-c", DJANGO, url, threads) for threads in ("1", "8"))
     assert alone == 800
     promised(together == 800, f"eight threads counted {together} of 800")
 
@@ -44,6 +48,6 @@ def test_keyv_stores_a_batch_or_raises_an_error(tmp_path):
     subprocess.run(["npm", "install", "--silent", "--prefix", tmp_path, "keyv@5.6.0", "@keyv/redis@5.1.6"], check=True)
     with Cluster(tmp_path / "cluster", gateway=1, shards=4) as cluster:
         url = f"redis://{cluster.host}:{cluster.port}"
-        tagged, plain = (int(subprocess.check_output(["node", "-e", KEYV, url, tag], cwd=tmp_path)) for tag in ("{a}", "a"))
+        tagged, plain = (number_from("node", "-e", KEYV, url, tag, cwd=tmp_path) for tag in ("{a}", "a"))
     assert tagged == 20
     promised(plain == 20, f"{plain} of 20 keys were stored")

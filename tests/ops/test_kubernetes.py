@@ -1,4 +1,4 @@
-"""The containers of docs/kubernetes.md as processes, with folders for their volumes and loopback for their addresses."""
+"""The containers of docs/kubernetes.md as processes, on loopback and with folders for their volumes."""
 
 import json
 import re
