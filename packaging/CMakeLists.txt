@@ -14,6 +14,7 @@ foreach(role write merge backup)
 endforeach()
 tercet_unit(control controller "control --data /var/lib/tercet/control-%i ${server}" "After=time-sync.target\nAfter=etcd.service"
             "StateDirectory=tercet/control-%i\nStateDirectoryMode=0700")
+tercet_unit(feed "change feed" "feed --listen [::]:%i --config /etc/tercet/feed.toml" "StartLimitIntervalSec=0" "")
 
 # A reload starts a new process, which takes the clients over and writes its pid for systemd to follow.
 # Its folder in /run is for a Unix socket. It outlasts a restart, since containers may have it mounted.
@@ -29,7 +30,7 @@ install(PROGRAMS generator.sh DESTINATION lib/systemd/system-generators RENAME t
 
 install(TARGETS tercet)
 install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME tercet.conf)
-install(FILES tercet.toml gateway.toml alerts.yml dashboard.json DESTINATION share/tercet)
+install(FILES tercet.toml gateway.toml feed.toml alerts.yml dashboard.json DESTINATION share/tercet)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/images DESTINATION share/doc/tercet)
 install(CODE "set(docs [[${PROJECT_SOURCE_DIR}/docs]])\nset(staging [[${CMAKE_CURRENT_BINARY_DIR}/docs]])")
 install(SCRIPT install_pages.cmake)

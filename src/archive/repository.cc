@@ -433,33 +433,44 @@ Result<std::vector<std::string>> Repository::ListFences() const {
   });
 }
 
+Result<std::vector<std::string>> Repository::ListMinutes() const {
+  auto minutes = List(kLogFolder);
+  if (minutes) std::erase_if(*minutes, [size = MinuteOf(0).size()](const auto& name) { return name.size() != size; });
+  return minutes;
+}
+
+Result<std::vector<LogName>> Repository::ListLog(const std::string& minute) const {
+  return List(fmt::format("{}/{}", kLogFolder, minute)).map([](const std::vector<std::string>& leaves) {
+    std::vector<LogName> names;
+    for (const std::string& leaf : leaves) {
+      if (const std::optional<LogName> name = LogName::Parse(leaf)) names.push_back(*name);
+    }
+    return names;
+  });
+}
+
 Result<> Repository::WalkLog(UnixMs from, Order order,
                              const std::function<bool(const LogName&, const Result<std::vector<Piece>>&)>& visit,
                              const std::function<bool(const LogName&)>& known) const {
-  const auto list = [&](const std::string& folder) {
-    auto names = List(folder);
-    if (names && order == Order::kNewestFirst) std::ranges::reverse(*names);
+  const auto ordered = [order](auto names) {
+    if (order == Order::kNewestFirst) std::ranges::reverse(names);
     return names;
   };
-  const auto minutes = list(kLogFolder);
+  const auto minutes = ListMinutes().map(ordered);
   if (!minutes) return Fail(minutes.error());
   const std::string first_minute = MinuteOf(from);
   for (const std::string& minute : *minutes) {
-    if (minute.size() != first_minute.size() || minute < first_minute) continue;
-    const auto leaves = list(fmt::format("{}/{}", kLogFolder, minute));
-    if (!leaves) return Fail(leaves.error());
-    std::vector<LogName> names;
-    for (const std::string& leaf : *leaves) {
-      const std::optional<LogName> name = LogName::Parse(leaf);
-      if (name && name->time >= from && !(known && known(*name))) names.push_back(*name);
-    }
+    if (minute < first_minute) continue;
+    auto names = ListLog(minute).map(ordered);
+    if (!names) return Fail(names.error());
+    std::erase_if(*names, [&](const LogName& name) { return name.time < from || (known && known(name)); });
     Result<> walked;
     const auto take = [&](const LogName& name, const Result<std::vector<Piece>>& pieces) {
       if (!pieces && !IsOfObject(pieces.error())) walked = Fail(pieces.error());
       return walked && visit(name, pieces);
     };
     const auto read = [this](const LogName& name) { return ReadContents(name); };
-    if (!ReadAhead(names, read, take)) return walked;
+    if (!ReadAhead(*names, read, take)) return walked;
   }
   return {};
 }

@@ -139,6 +139,10 @@ class Repository {
   // Their paths.
   Result<std::vector<std::string>> ListFences() const;
 
+  // The folders of the log, and the objects in one. Both are oldest first.
+  Result<std::vector<std::string>> ListMinutes() const;
+  Result<std::vector<LogName>> ListLog(const std::string& minute) const;
+
   enum class Order : uint8_t { kOldestFirst, kNewestFirst };
   // Visits the log objects from the time `from` on, for as long as `visit` returns true. It gets the error of one that
   // is damaged or has gone. Other errors end the walk. Those that are `known` are not read.

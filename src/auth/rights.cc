@@ -17,6 +17,7 @@ bool Names(std::string_view subject, const Privilege& privilege) {
 }  // namespace
 
 Privilege StatusPrivilege() { return {"status", {"admin", "slow", "dangerous"}}; }
+Privilege FeedPrivilege() { return {"xread", {"read", "stream", "slow", "blocking"}}; }
 
 Rights AllRights() { return {std::string(kDefaultUser), {"+@all"}, {{"*", true, true}}}; }
 

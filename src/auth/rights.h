@@ -22,6 +22,8 @@ struct Privilege {
 
 // To see the cluster's status and metrics. No command has this name.
 Privilege StatusPrivilege();
+// To read the change feed. Only a feed has this command.
+Privilege FeedPrivilege();
 
 struct KeyPattern {
   std::string glob;

@@ -28,6 +28,7 @@ Command SnapshotCommand();
 Command RestoreCommand();
 Command PromoteCommand();
 Command DemoteCommand();
+Command FeedCommand();
 Command BenchCommand();
 Command ProbeCommand();
 Command CheckCommand();

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <csignal>
 #include <memory>
 
 #include "base/secrets.h"
@@ -51,25 +50,12 @@ struct ControlFlags {
   bool insecure = false;
 };
 
-Result<std::unique_ptr<PosixRuntime>> RuntimeAt(const Address& listen, PosixRuntime::Options options) {
-  // Hooks that rotate logs or renew certificates send it, and a server needs telling of neither.
-  std::signal(SIGHUP, SIG_IGN);
-  if (!IsWildcard(listen.host)) options.source_host = listen.host;
-  auto runtime = PosixRuntime::Create(std::move(options));
-  if (const std::string warning = WarningOfLoopbackName(listen); runtime && !warning.empty())
-    (*runtime)->Log(Severity::kWarning, warning);
-  return runtime;
-}
-
 Result<> CheckCredentials(const NodeOptions& node) {
-  if (!node.read_only_password.empty() &&
-      (node.password.empty() || Tidy(node.password) == Tidy(node.read_only_password))) {
-    return Fail(Code::kUsage, "--read-only-password-file needs a --password-file with a different password");
-  }
-  return RequireBeyondLoopback(node.listen, node.secret, "--secret-file").and_then([&]() -> Result<> {
-    if (node.role == Role::kMerge || node.sources.users) return {};
-    return RequireBeyondLoopback(node.listen, node.password, "--password-file FILE or --users-file");
-  });
+  return CheckPasswordsDiffer(node.password, node.read_only_password)
+      .and_then([&] { return RequireBeyondLoopback(node.listen, node.secret, "--secret-file"); })
+      .and_then([&] {
+        return node.role == Role::kMerge ? Result<>() : RequireLogin(node.listen, node.password, node.sources);
+      });
 }
 
 Result<> CheckStorage(const NodeFlags& flags) {
@@ -248,13 +234,11 @@ Command NodeCommand() {
                   {"--advertise", Text(flags->advertise, "HOST[:PORT]"), "Where others reach it, if not at --listen."},
                   SecretFileFlag(node.secret, node.sources),
                   AdminsFileFlag(node.sources),
-                  UsersFileFlag(node.sources,
-                                "Users and their rights, as lines of a Redis ACL file. It may change at any time."),
+                  UsersFileFlag(node.sources),
                   {"--password-file", SecretFile(node.password),
                    "A password that allows everything. Beyond loopback, write nodes and backups need it or "
                    "--users-file."},
-                  {"--read-only-password-file", SecretFile(node.read_only_password),
-                   "A password that allows only reads."},
+                  ReadOnlyPasswordFlag(node.read_only_password),
                   SetFlag(node.settings),
               },
               flags->s3),

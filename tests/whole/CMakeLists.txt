@@ -3,7 +3,7 @@ file(GLOB harness_sources CONFIGURE_DEPENDS harness/*.cc)
 add_library(whole_harness STATIC ${harness_sources})
 tercet_unity(whole_harness)
 target_include_directories(whole_harness PUBLIC ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(whole_harness PUBLIC tercet_node tercet_gateway tercet_control tercet_probe tercet_sim)
+target_link_libraries(whole_harness PUBLIC tercet_node tercet_gateway tercet_feed tercet_control tercet_probe tercet_sim)
 
 file(GLOB test_sources CONFIGURE_DEPENDS *.cc)
 add_executable(whole_test ${test_sources})

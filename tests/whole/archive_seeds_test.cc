@@ -17,16 +17,6 @@ namespace {
 // From this seed on, single backups also lose the place.
 constexpr uint64_t kFirstWithCutOffs = 25;
 
-sim::DiskFaults AnyFault(sim::Random& random, const sim::Drive& place) {
-  return random.OneOf<sim::DiskFaults>({{},
-                                        {},
-                                        {.capacity_bytes = place.used_bytes() + 10 * kKiB},
-                                        {.delay = 300ms},
-                                        {.hung = true},
-                                        {.sync_fails_one_in = 4, .write_fails_one_in = 8, .remove_fails_one_in = 4},
-                                        {.read_fails_one_in = 4}});
-}
-
 class ArchiveSeeds : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(ArchiveSeeds, EverySecondThatIsListedIsRightAndTheArchiveHeals) {
@@ -47,7 +37,7 @@ TEST_P(ArchiveSeeds, EverySecondThatIsListedIsRightAndTheArchiveHeals) {
     for (const std::string& name : cluster.Nodes(Role::kBackup)) cluster.host(name).CutOffPlaces(chosen());
   };
   for (int i = 0; i < 8; ++i) {
-    archive.drive().faults() = AnyFault(random, archive.drive());
+    archive.drive().faults() = AnyFaultOfARepository(random, archive.drive());
     if (GetParam() >= kFirstWithCutOffs) cut_off_backups([&] { return random.OneIn(3); });
     cluster.world().RunFor(random.Between(500ms, 4s));
     // Whatever status calls archived can be read, and has the writes of its time.

@@ -7,6 +7,7 @@
 
 #include "base/admin_key.h"
 #include "base/secrets.h"
+#include "base/spelling.h"
 #include "cli/flags/exposure.h"
 #include "cli/flags/values.h"
 #include "posix/whole_file.h"
@@ -96,6 +97,19 @@ std::string AdminKeyBeside(const std::string& secret_file) {
 Result<> FindAdminKey(const std::string& secret_file, std::string& key) {
   const std::string path = AdminKeyBeside(secret_file);
   return access(path.c_str(), R_OK) == 0 ? AdminKeyFile(key).take(path) : Result<>();
+}
+
+Flag ReadOnlyPasswordFlag(std::string& password) {
+  return {"--read-only-password-file", SecretFile(password), "A password that allows only reads."};
+}
+
+Result<> CheckPasswordsDiffer(const std::string& password, const std::string& read_only_password) {
+  if (read_only_password.empty() || (!password.empty() && Tidy(password) != Tidy(read_only_password))) return {};
+  return Fail(Code::kUsage, "--read-only-password-file needs a --password-file with a different password");
+}
+
+Result<> RequireLogin(const Address& listen, const std::string& password, const auth::Sources& sources) {
+  return sources.users ? Result<>() : RequireBeyondLoopback(listen, password, "--password-file FILE or --users-file");
 }
 
 void GuardPort(const Address& listen, auth::Sources& sources) {

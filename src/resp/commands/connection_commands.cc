@@ -54,7 +54,7 @@ void Greet(const Client& client, const Host& host, Reply& reply) {
   reply.Bulk("id");
   reply.Integer(static_cast<int64_t>(client.id));
   reply.Bulk("mode");
-  reply.Bulk("cluster");
+  reply.Bulk(host.mode());
   reply.Bulk("role");
   reply.Bulk(host.is_primary() ? "master" : "replica");
   reply.Bulk("modules");

@@ -37,6 +37,9 @@ class Host {
 
   virtual Runtime& runtime() const = 0;
   virtual bool is_primary() const = 0;
+  // Whether clients are told that they may use Redis Cluster's protocol.
+  virtual bool is_cluster() const { return true; }
+  std::string_view mode() const { return is_cluster() ? "cluster" : "standalone"; }
   // What a connection may do before AUTH.
   virtual SharedPermit initial_permit() const = 0;
   // Null at a gateway, which passes on the commands that NeedsUsers.

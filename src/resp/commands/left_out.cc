@@ -28,7 +28,8 @@ constexpr auto kFamilies = std::to_array<Family>({
      "zmpop zmscore zpopmax zpopmin zrandmember zrange zrangebylex zrangebyscore zrangestore zrank zrem "
      "zremrangebylex zremrangebyrank zremrangebyscore zrevrange zrevrangebylex zrevrangebyscore zrevrank zscan zscore "
      "zunion zunionstore"},
-    {"streams, as every value is a string. Put the time in keys under one {tag}, and use RANGE and DELRANGE",
+    {"streams, as every value is a string. Put the time in keys under one {tag}, and use RANGE and DELRANGE. For "
+     "changes to keys, send XREAD to `tercet feed`",
      "xack xadd xautoclaim xclaim xdel xgroup xinfo xlen xpending xrange xread xreadgroup xrevrange xsetid xtrim"},
     {"bitmaps, HyperLogLogs and geospatial indexes, as every value is a plain string",
      "bitcount bitfield bitfield_ro bitop bitpos getbit setbit pfadd pfcount pfmerge geoadd geodist geohash geopos "

@@ -60,16 +60,17 @@ bool Permit::Covers(const KeyRange& range, Use use) const {
   });
 }
 
+Denial Permit::Lacking(const auth::Privilege& privilege) const {
+  return {Denial::Reason::kCommand, privilege.name,
+          fmt::format("NOPERM User {} has no permissions to run the '{}' command", user(), privilege.name)};
+}
+
 std::optional<Denial> Permit::Check(const Command& command, Args args, bool in_transaction, uint64_t& steps) const {
   using enum Denial::Reason;
   if (command.group == Group::kLogin) return std::nullopt;
   const size_t place = PrivilegeOf(command, args);
   const CommandPrivilege& privilege = AllPrivileges()[place];
-  if (!allowed_[place]) {
-    const std::string& name = privilege.name;
-    return Denial{kCommand, name,
-                  fmt::format("NOPERM User {} has no permissions to run the '{}' command", user(), name)};
-  }
+  if (!allowed_[place]) return Lacking(privilege);
   // A library that reconnects may send the rest of a transaction by itself, or send it without its watch. MULTI itself
   // is allowed: were it denied, the writes behind it would run one by one.
   if (rights_.versioned_only && command.group == Group::kWrite &&

@@ -33,6 +33,7 @@ class Permit {
   // Requires: the arity is right. Adds the steps of matching keys to `steps`, and denies a command that takes them too
   // far.
   std::optional<Denial> Check(const Command& command, Args args, bool in_transaction, uint64_t& steps) const;
+  Denial Lacking(const auth::Privilege& privilege) const;
   // Whatever shows other clients' keys to this user must ask first.
   bool MayRead(std::string_view key) const {
     uint64_t steps = 0;

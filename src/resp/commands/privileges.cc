@@ -123,7 +123,8 @@ std::span<const CommandPrivilege> AllPrivileges() { return Privileges().all(); }
 size_t PrivilegeOf(const Command& command, Args args) { return Privileges().Find(command, args); }
 
 bool IsPrivilege(std::string_view name) {
-  return name == auth::StatusPrivilege().name || std::ranges::count(AllPrivileges(), name, &auth::Privilege::name) > 0;
+  return name == auth::StatusPrivilege().name || name == auth::FeedPrivilege().name ||
+         std::ranges::count(AllPrivileges(), name, &auth::Privilege::name) > 0;
 }
 
 }  // namespace tercet::resp

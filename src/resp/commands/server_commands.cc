@@ -52,9 +52,10 @@ void Info(const Request& request, Reply& reply) {
   const Host& host = request.host;
   const Figures figures = host.figures();
   InfoSections sections = {
-      {"Server", fmt::format("redis_version:{}\r\nserver_name:tercet\r\ntercet_version:{}\r\nredis_mode:cluster\r\n"
-                             "uptime_in_seconds:{}\r\n",
-                             kRedisVersion, ThisBuild().release, (host.runtime().Now() - figures.started) / 1s)},
+      {"Server",
+       fmt::format("redis_version:{}\r\nserver_name:tercet\r\ntercet_version:{}\r\nredis_mode:{}\r\n"
+                   "uptime_in_seconds:{}\r\n",
+                   kRedisVersion, ThisBuild().release, host.mode(), (host.runtime().Now() - figures.started) / 1s)},
       {"Clients", fmt::format("connected_clients:{}\r\nmaxclients:{}\r\n{}", figures.connections,
                               DescriptorShares(host.runtime()).clients, figures.held)},
       {"Persistence", "loading:0\r\n"},
@@ -62,7 +63,7 @@ void Info(const Request& request, Reply& reply) {
                             figures.connections_received, figures.commands_received)},
       // Each shard has its own log, so a node has no one offset. Lettuce skips a replica that reports 0.
       {"Replication", fmt::format("role:{}\r\nmaster_repl_offset:1\r\n", host.is_primary() ? "master" : "slave")},
-      {"Cluster", "cluster_enabled:1\r\n"},
+      {"Cluster", fmt::format("cluster_enabled:{:d}\r\n", host.is_cluster())},
   };
   std::ranges::move(host.own_sections(), std::back_inserter(sections));
   if (WantsEverySection(args) || NamesSection(args, "commandstats")) {
@@ -116,7 +117,7 @@ void Config(const Request& request, Reply& reply) {
   Named settings = {
       {"appendfsync", "always"},
       {"appendonly", "yes"},
-      {"cluster-enabled", "yes"},
+      {"cluster-enabled", request.host.is_cluster() ? "yes" : "no"},
       {"cluster-require-full-coverage", "no"},
       {"databases", "1"},
       {"maxclients", std::to_string(DescriptorShares(request.host.runtime()).clients)},

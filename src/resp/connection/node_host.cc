@@ -51,14 +51,7 @@ Reply NodeHost::Run(const Command& command, Args args, Client& client) const {
 }
 
 Verdict NodeHost::Check(const Credential& credential) const {
-  if (!credential.user && initial_permit()) {
-    return {.error =
-                "ERR AUTH <password> called without any password configured for the default user. Are you sure your "
-                "configuration is correct?"};
-  }
-  if (SharedPermit permit = context_.permits.For({credential.user, credential.password})) return {std::move(permit)};
-  context_.runtime.Count("resp.wrong_password");
-  return {.error = "WRONGPASS invalid username-password pair or user is disabled."};
+  return context_.permits.Judge(credential, context_.runtime);
 }
 
 Figures NodeHost::figures() const {

@@ -4,11 +4,11 @@
 #include <vector>
 
 #include "auth/users.h"
-#include "resp/commands/permit.h"
+#include "resp/commands/keyless.h"
 
 namespace tercet::resp {
 
-// A node's users. Each gets its permit when it first logs in.
+// A process's users. Each gets its permit when it first logs in.
 class Permits {
  public:
   explicit Permits(std::shared_ptr<const auth::Users> users)
@@ -23,6 +23,7 @@ class Permits {
     if (!permit) permit = std::make_shared<Permit>(user->rights);
     return permit;
   }
+  Verdict Judge(const Credential& credential, Runtime& runtime);
 
  private:
   std::shared_ptr<const auth::Users> users_;

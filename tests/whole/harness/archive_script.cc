@@ -130,6 +130,16 @@ std::string ArchiveOperator::Verify() {
   return verified ? problems : verified.error().message;
 }
 
+sim::DiskFaults AnyFaultOfARepository(sim::Random& random, const sim::Drive& place) {
+  return random.OneOf<sim::DiskFaults>({{},
+                                        {},
+                                        {.capacity_bytes = place.used_bytes() + 10 * kKiB},
+                                        {.delay = 300ms},
+                                        {.hung = true},
+                                        {.sync_fails_one_in = 4, .write_fails_one_in = 8, .remove_fails_one_in = 4},
+                                        {.read_fails_one_in = 4}});
+}
+
 Diary::Diary(Cluster& cluster, size_t value_bytes) : cluster_(cluster), value_bytes_(value_bytes) {
   for (ShardId shard = 0; shard < cluster.shape().shards; ++shard) WriteNext(clients_.emplace_back(cluster), shard);
 }

@@ -58,12 +58,21 @@ class ArchiveOperator {
   const std::shared_ptr<FileStore> scratch_;
 };
 
+sim::DiskFaults AnyFaultOfARepository(sim::Random& random, const sim::Drive& place);
+
 // Clients that set and delete a few keys in every shard, each write with a value of its own, and note when.
 class Diary {
  public:
+  struct Write {
+    std::optional<std::string> value;
+    Duration sent{};
+    Duration acknowledged = Duration::max();
+  };
+
   explicit Diary(Cluster& cluster, size_t value_bytes = 400);
 
   void Stop() { life_.Reset(); }
+  const std::map<std::string, std::vector<Write>>& writes() const { return writes_; }
   uint64_t failures() const { return failures_; }
   // Whether `rows` have every write that was acknowledged `slack` before `time`, and none that was sent `slack` after.
   Result<> Check(const ArchiveOperator::Rows& rows, UnixMs time, Duration slack) const;
@@ -71,12 +80,6 @@ class Diary {
   Result<> CheckAll(ArchiveOperator& archive, uint64_t step = 1, Duration slack = 100ms) const;
 
  private:
-  struct Write {
-    std::optional<std::string> value;
-    Duration sent{};
-    Duration acknowledged = Duration::max();
-  };
-
   void WriteNext(Client& client, ShardId shard);
 
   Cluster& cluster_;

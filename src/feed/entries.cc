@@ -1,0 +1,61 @@
+#include "feed/entries.h"
+
+#include <fmt/compile.h>
+#include <fmt/format.h>
+
+#include <array>
+
+#include "archive/repository.h"
+#include "base/bulk.h"
+#include "store/run.h"
+
+namespace tercet::feed {
+namespace {
+
+std::optional<std::string_view> If(bool set, std::string_view value) {
+  return set ? std::optional(value) : std::nullopt;
+}
+
+}  // namespace
+
+Result<> Entries::AddChange(const Id& id, const Entry& change) {
+  const Result<Row> row = RowOf(change.state, false);
+  if (!row) return Fail(archive::UnknownWrites());
+  const fmt::format_int version(row->version.value_or(0));
+  const fmt::format_int deadline(row->expires_at);
+  Add(id, {{"op", row->live ? "set" : "del"},
+           {"key", change.key},
+           {"value", If(row->live, row->value.view())},
+           {"version", If(row->version.has_value(), {version.data(), version.size()})},
+           {"expires_at_ms", If(row->live && row->expires_at != 0, {deadline.data(), deadline.size()})}});
+  return {};
+}
+
+void Entries::AddGap(const Id& id, const Slots& slots) {
+  Add(id, {{"op", "gap"}, {"slots", fmt::format("{}-{}", slots.first, slots.last)}});
+}
+
+void Entries::AddResolved(const Id& id) { Add(id, {{"op", "resolved"}, {"time_ms", fmt::to_string(id.point.second)}}); }
+
+void Entries::Add(const Id& id, std::initializer_list<Field> fields) {
+  std::array<char, 48> digits{};
+  const std::string_view name(
+      digits.data(), fmt::format_to(digits.data(), FMT_COMPILE("{}-{}"), Id::TimeOf(id.point), id.NumberWith(mark_)));
+  size_t words = 0;
+  size_t room = name.size() + 3 * kFraming;
+  for (const auto& [field, value] : fields) {
+    words += value ? 2 : 0;
+    room += value ? field.size() + value->size() + 2 * kFraming : 0;
+  }
+  const size_t start = text_.size();
+  text_.resize(start + room);
+  char* out = PutBulk(fmt::format_to(&text_[start], FMT_COMPILE("*2\r\n")), name);
+  out = fmt::format_to(out, FMT_COMPILE("*{}\r\n"), words);
+  for (const auto& [field, value] : fields) {
+    if (value) out = PutBulk(PutBulk(out, field), *value);
+  }
+  text_.resize(out - text_.data());
+  ++count_;
+}
+
+}  // namespace tercet::feed

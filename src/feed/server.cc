@@ -1,0 +1,96 @@
+#include "feed/server.h"
+
+#include <algorithm>
+
+namespace tercet::feed {
+namespace {
+
+constexpr size_t kMostTurns = 8;
+constexpr size_t kMostReplyBytes = 1 * kMiB;
+// A reply takes at most one part in so many of the room that is free.
+constexpr size_t kRepliesInRoom = 128;
+// While there is no room, a client that leaves its reply for this long is closed. It loses nothing, as it has its id.
+constexpr Duration kLongestStall = 2s;
+
+}  // namespace
+
+Server::Server(Runtime& runtime, std::shared_ptr<const archive::Repository> repository, Options options)
+    : runtime_(runtime),
+      options_(std::move(options)),
+      context_(runtime, std::move(repository), options_.cache_bytes),
+      keyring_(runtime, options_.passwords, options_.sources, [this] { OnUsersChanged(); }),
+      give_turns_(runtime, [this] { GiveTurns(); }),
+      poller_(runtime, kPollEvery, [this] { Poll(); }),
+      ticker_(runtime, 1s, [this] {
+        for (auto& [id, session] : sessions_) session.Tick();
+      }) {
+  context_.counts.started = runtime.Now();
+}
+
+Result<> Server::Start() {
+  if (Result<> opened = keyring_.Open(); !opened) return opened;
+  OnUsersChanged();
+  ReadTimelines();
+  FrontDoor::Routes routes{.client = [this](std::unique_ptr<Stream> stream) { Accept(std::move(stream)); },
+                           .open_clients = [this] { return sessions_.size(); }};
+  return FrontDoor::Open(runtime_, options_.listen, std::move(routes)).map([this](std::unique_ptr<FrontDoor> door) {
+    door_ = std::move(door);
+  });
+}
+
+// This spares the first reader the wait for every shard's bases. It still hears of any error.
+void Server::ReadTimelines() {
+  const auto read = [source = context_.source()] {
+    std::ignore = source.TimelinesOf({0, static_cast<ShardId>(source.shard_count() - 1)}, Source::kAnyAge);
+  };
+  runtime_.Offload(Pool::kArchive, read, [] {});
+}
+
+void Server::Accept(std::unique_ptr<Stream> stream) {
+  const uint64_t id = ++context_.counts.connections_received;
+  const auto wants_turn = [this, id] {
+    queue_.push_back(id);
+    give_turns_.Request();
+  };
+  sessions_.try_emplace(id, context_, id, std::move(stream), Session::Hooks{wants_turn, [this, id] { Close(id); }});
+  ++context_.counts.connections;
+}
+
+void Server::Close(uint64_t id) {
+  sessions_.erase(id);
+  std::erase(queue_, id);
+  --context_.counts.connections;
+}
+
+void Server::OnUsersChanged() {
+  context_.permits = resp::Permits(keyring_.users());
+  for (auto& [id, session] : sessions_) session.OnUsersChanged();
+}
+
+void Server::GiveTurns() {
+  while (!queue_.empty() && turns_ < kMostTurns && context_.reply_bytes < options_.reply_bytes) {
+    Session& session = sessions_.at(queue_.front());
+    queue_.pop_front();
+    ++turns_;
+    const size_t share = (options_.reply_bytes - context_.reply_bytes) / kRepliesInRoom;
+    session.TakeTurn(std::clamp(share, resp::kSmallBytes, kMostReplyBytes), life_.Bind([this] {
+      --turns_;
+      give_turns_.Request();
+    }));
+  }
+}
+
+void Server::Poll() {
+  for (auto& [id, session] : sessions_) session.Poll();
+  const bool crowded = context_.reply_bytes >= options_.reply_bytes;
+  std::vector<uint64_t> ended;
+  for (const auto& [id, session] : sessions_) {
+    const bool in_the_way = crowded && session.stalled_for() > kLongestStall;
+    if (in_the_way) runtime_.Log(Severity::kWarning, "closing a client that does not read, as memory is short");
+    if (in_the_way || session.finished()) ended.push_back(id);
+  }
+  for (const uint64_t id : ended) Close(id);
+  give_turns_.Request();
+}
+
+}  // namespace tercet::feed
