@@ -217,11 +217,11 @@ class Search {
     if (!held_up()) return {};
     const Timeline::Verdict verdict = timeline(shard).At(point_).value();
     if (!verdict.unborn && !verdict.growing) return Lacks(shard);
+    const RestorePoint present = source_.Present().value_or(point_);
     const auto is_earlier = [this](const auto& each) { return each->latest().era < point_.era; };
-    if (std::ranges::all_of(progress_.timelines, is_earlier) && source_.Present().value_or(point_).era < point_.era)
+    if (present.era < point_.era && std::ranges::all_of(progress_.timelines, is_earlier))
       return Fail(Code::kInvalid, "that id is of a time that this archive does not have: start again from an export");
-    if (verdict.unborn || SetBack(time_, latest.highest_fall) ||
-        source_.Present().value_or(point_).second + kLongestSetBackMs >= time_)
+    if (present.era != point_.era || present.second + kLongestSetBackMs >= time_ || SetBack(time_, latest.highest_fall))
       return {};
     return Fail(Code::kInvalid, fmt::format("the cluster's clocks were set back from {} before `tercet upgrade`: start "
                                             "again from an export",

@@ -4,6 +4,7 @@
 
 #include "cluster/archive_order.h"
 #include "resp/commands/command_table.h"
+#include "resp/protocol/glob.h"
 
 namespace tercet::feed {
 namespace {
@@ -42,18 +43,6 @@ resp::Parse<Xread::Stream> WithId(Xread::Stream stream, std::string_view text) {
   return stream;
 }
 
-// SCAN would take these patterns. But here a slip would look like a stream in which nothing happens.
-std::string_view FlawOf(std::string_view pattern) {
-  if (pattern.empty()) return "is empty";
-  if (pattern.size() > Xread::kMostPatternBytes) return "is longer than 1 KiB";
-  bool in_class = false;
-  for (size_t i = 0; i < pattern.size(); ++i) {
-    if (pattern[i] == '[' || pattern[i] == ']') in_class = pattern[i] == '[';
-    if (pattern[i] == '\\' && ++i == pattern.size()) return "ends with a backslash";
-  }
-  return in_class ? "has a [ with no ]" : "";
-}
-
 resp::Parse<Xread::Stream> ParseStream(std::string_view name, std::string_view id) {
   const size_t slash = name.find('/');
   const std::optional<Slots> slots = SlotsOf(name.substr(0, slash));
@@ -66,8 +55,9 @@ resp::Parse<Xread::Stream> ParseStream(std::string_view name, std::string_view i
   Xread::Stream stream{std::string(name), *slots};
   if (slash != std::string_view::npos) {
     stream.pattern = name.substr(slash + 1);
-    if (const std::string_view flaw = FlawOf(stream.pattern); !flaw.empty())
-      return Wrong(fmt::format("ERR the pattern of stream '{}' {}", resp::Excerpt(name), flaw));
+    const std::string_view flaw =
+        stream.pattern.size() > Xread::kMostPatternBytes ? "is longer than 1 KiB" : resp::FlawOfGlob(stream.pattern);
+    if (!flaw.empty()) return Wrong(fmt::format("ERR the pattern of stream '{}' {}", resp::Excerpt(name), flaw));
   }
   return id == "$" ? stream : WithId(stream, id);
 }

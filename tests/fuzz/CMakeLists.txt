@@ -1,9 +1,9 @@
 # The fuzz targets, as seeded tests under any compiler, and as the libFuzzer program that tests/fuzz/run builds.
 add_library(fuzz_targets STATIC
-  batch.cc libfuzzer.cc link.cc log.cc message.cc peer.cc resp.cc table.cc
+  batch.cc libfuzzer.cc link.cc log.cc message.cc peer.cc resp.cc table.cc xread.cc
   ../resp/harness.cc ../resp/memory_backend.cc ../store/fixture.cc)
 target_include_directories(fuzz_targets PUBLIC ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(fuzz_targets PUBLIC tercet_log tercet_gateway tercet_sim GTest::gtest)
+target_link_libraries(fuzz_targets PUBLIC tercet_feed tercet_gateway tercet_sim GTest::gtest)
 
 add_executable(fuzz_test seeded_test.cc)
 target_link_libraries(fuzz_test PRIVATE fuzz_targets GTest::gtest_main)

@@ -26,10 +26,11 @@ Target MessageTarget();
 Target LogTarget();
 Target TableTarget();
 Target BatchTarget();
+Target XreadTarget();
 
 inline auto Targets() {
-  return std::array{RespTarget(),    LinkTarget(), GatewayTarget(), PeerTarget(),
-                    MessageTarget(), LogTarget(),  TableTarget(),   BatchTarget()};
+  return std::array{RespTarget(), LinkTarget(),  GatewayTarget(), PeerTarget(), MessageTarget(),
+                    LogTarget(),  TableTarget(), BatchTarget(),   XreadTarget()};
 }
 
 // Consumes the byte with which an input chooses among a target's modes.

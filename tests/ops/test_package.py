@@ -65,7 +65,7 @@ def test_systemd_accepts_the_units(prefix):
     shutil.copytree("/usr/lib/systemd/system", root / "usr/lib/systemd/system", symlinks=True, dirs_exist_ok=True,
                     ignore=lambda _, names: [name for name in names if not name.endswith((".target", ".slice"))])
     units = [unit.name.replace("@", "@6380") for unit in usr.glob("lib/systemd/system/tercet-*")]
-    assert len(units) == 6
+    assert len(units) == 7
     assert run("systemd-analyze", "verify", f"--root={root}", *units) == ""
 
 

@@ -70,6 +70,29 @@ bool GlobMatches(std::string_view pattern, std::string_view text, uint64_t& step
   return pattern.find_first_not_of('*') == std::string_view::npos;
 }
 
+std::string_view FlawOfGlob(std::string_view pattern) {
+  if (pattern.empty()) return "is empty";
+  bool in_class = false;
+  for (size_t i = 0; i < pattern.size(); ++i) {
+    const std::string_view rest = pattern.substr(i);
+    if (rest == "\\") return "ends in a backslash; write \\\\ for one";
+    if (rest.starts_with('\\')) {
+      ++i;
+    } else if (in_class) {
+      // SCAN takes that bracket for the end of a range.
+      if (rest.substr(1).starts_with("-]") && !rest.starts_with(']')) return "has -]; write \\- for a hyphen";
+      in_class = !rest.starts_with(']');
+    } else if (rest.starts_with("[!")) {
+      return "has [!, which a shell takes for 'none of'; write [^ for that, or [\\! for the mark itself";
+    } else if (rest.starts_with("[]") || rest.starts_with("[^]")) {
+      return "has nothing between [ and ]; write \\[ and \\] for the brackets themselves";
+    } else {
+      in_class = rest.starts_with('[');
+    }
+  }
+  return in_class ? "has a [ with no ]; write \\[ for the bracket itself" : "";
+}
+
 std::string_view GlobPrefix(std::string_view pattern) { return pattern.substr(0, pattern.find_first_of("*?[\\")); }
 
 }  // namespace tercet::resp
