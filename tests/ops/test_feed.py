@@ -130,7 +130,8 @@ def test_with_tls_it_serves_no_client_in_the_clear():
         cluster.run("archive", "start", "--to=history")
         load(cluster, ROWS)
         cluster.run("archive", "stop")
-        tls = [f"--tls-{name}-file={cluster.dir}/tls/{name}.pem" for name in ("ca", "cert", "key")]
+        tls = [f"--tls-ca-file={cluster.ca_file}", f"--tls-cert-file={cluster.dir}/tls/write-1.pem",
+               f"--tls-key-file={cluster.dir}/tls/write-1.key"]
         with feed("--from=history", *tls) as port:
             client = redis.Redis("127.0.0.1", port, ssl=True, ssl_ca_certs=cluster.ca_file, decode_responses=True)
             assert changes(client, client.xinfo_stream("changes")["recorded-first-entry-id"]) == ROWS

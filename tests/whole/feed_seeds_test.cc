@@ -54,7 +54,8 @@ class FeedSeeds : public testing::TestWithParam<uint64_t> {
   }
 
   std::string Chains() {
-    const auto repository = archive::Repository::Open(std::shared_ptr<ObjectStore>(std::shared_ptr<void>(), &archive->store()), "").value();
+    const auto repository =
+        archive::Repository::Open(std::shared_ptr<ObjectStore>(std::shared_ptr<void>(), &archive->store()), "").value();
     std::string text;
     for (ShardId shard = 0; shard < cluster->shape().shards; ++shard) {
       uint64_t last = 0;

@@ -179,8 +179,10 @@ TEST_F(ChangeFeed, APurgeLeavesNoGapAndItsValuesStayUntilTheyLeaveTheArchive) {
   Put("customer", "private");
   HandOver();
   ASSERT_EQ(client.Insist(Del({"customer"})).error, "");
-  ASSERT_TRUE(
-      Succeeded(cluster.Await<std::string>([this](auto done) { cluster.admin().Follow(control::Purge{1}, [](const std::string&) {}, done); })));
+  ASSERT_TRUE(Succeeded(cluster.Await<std::string>([this](auto done) {
+    cluster.admin().Follow(
+        control::Purge{1}, [](const std::string&) {}, done);
+  })));
   EXPECT_THAT(Connect().Call(ReadFrom(began, "changes/customer")), HasSubstr("private"));
   world.RunFor(90s);
   EXPECT_TRUE(Succeeded(Check(mirror, diary)));
