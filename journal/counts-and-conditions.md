@@ -32,6 +32,10 @@ Those keys had been handed off. Just after they were written, the medians for a 
 was 1,256 ms. One count of 100 keys straight after the load took 380 ms, probably as the first scan waits for the
 directory of tags. Each key still becomes a row at its holder and its owner, at about 0.45 us, where decoding it should take a tenth of that.
 
+Beside 200,000 writes a second on a busy machine, a million keys took 0.3 to 0.6 s, and the first count 1.1 and 1.4 s.
+Counts on owners, one straight after another, raised the writers' p99 from 21 and 22 ms to 36 and 31 ms. So "does not
+delay writers" holds for the cut, and not for the work. The manual sends large counts to backups.
+
 ## Conditions
 
 Each condition is a hidden step, like a watch's. A gateway sends the steps and a plain `EXEC`, so receipts and

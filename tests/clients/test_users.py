@@ -23,7 +23,7 @@ LIBRARY = "auth hello quit reset ping echo select asking readonly readwrite clie
 ALLOWED = {
     "ingest": "set delifnewer",
     "billing": "get mget strlen getrange substr exists type touch getversion ttl pttl expiretime pexpiretime "
-               "prefix range scanfrom exportfrom",
+               "prefix countprefix range scanfrom exportfrom",
     "operator": "acl config slowlog role",
 }
 
