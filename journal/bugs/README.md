@@ -52,7 +52,6 @@ The case that first showed each of these no longer does, or only a part of it. I
 | R84 | [Five older tests had never been seen to fail](R84-tests-never-seen-to-fail.md) |
 | SC1, SC2 | [A gateway that has lost its folder can miss a crash, or see one that does not concern it](SC1-SC2-what-a-lost-folder-still-costs.md) |
 | UK1 | [A power cut broke the archive's chains](UK1-a-power-cut-broke-the-archives-chains.md) |
-| UK2 | [Status named a second in an earlier hole](UK2-status-named-a-second-in-an-earlier-hole.md) |
 | U2 | [A failover takes a write node's debt past its limit](U2-a-failover-passes-the-debt-limit.md) |
 | U3 | [With thousands of shards, a merge node passed the formula for memory](U3-many-shards-pass-the-memory-formula.md) |
 | W22 | [A later write passes one that got `-OVERLOADED`](W22-a-write-passes-an-overloaded-one.md) |
@@ -110,6 +109,7 @@ Many of these pages end with a narrower case that is left.
 |---|---|
 | AR1 | [After a leap of the clock, a past second gave a later state](AR1-a-leap-of-the-clock-gave-a-later-state.md) |
 | SA4 | [A second mixed shards from before and after the clocks were set back](SA4-a-second-mixed-two-times.md) |
+| UK2 | [Status named a second in an earlier hole](UK2-status-named-a-second-in-an-earlier-hole.md) |
 | ZA2 | [A shard that is down while the clocks leap ahead and back ends the archive's seconds](ZA2-a-shard-missed-a-leap-of-the-clocks.md) |
 | JO5 | [A key that was renewed at its deadline expired in the archive](JO5-a-renewed-key-expired-in-the-archive.md) |
 | SA3 | [A standby stopped following sound shards if the clocks were set back while another was down](SA3-a-shard-that-was-down-hid-a-step-of-the-clocks.md) |

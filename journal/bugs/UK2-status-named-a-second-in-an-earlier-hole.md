@@ -1,6 +1,6 @@
 # UK2: Status named a second in an earlier hole
 
-Area: archive. Kind: bug. State: fixed in part.
+Area: archive. Kind: bug. State: fixed.
 
 **How it showed.** A seed of `ArchiveSeeds` had status give 08:00:09 as the latest second, while a reader could get no later one than 08:00:05.
 
@@ -9,6 +9,8 @@ Readers go by the place, so they refused that second and named the right one.
 
 **Fix.** The leader keeps each earlier chain that begins after the latest second.
 
-**What is left.** A new leader never hears of the earlier holes, and so may name such a second until the slowest shard moves on. So may a leader that got no report between two breaks. Passing the holes on through the nodes would need a new field in every check-in, and was not tried.
+**A new leader** never heard of the earlier holes. So the first 16 now travel in the archive's news, which nodes send back at each check-in. The field is empty unless the slowest shard is behind such a hole. Passing on only the latest second would fail as soon as that shard moved on inside the hole.
 
-**Tests.** `TwoHoles.StatusNamesASecondFromBeforeBoth` failed before the fix. `tests/known/test_archive.py` has the change of leader.
+**What is left.** A leader that got no report between two breaks does not know the first hole. Readers still refuse such a second, and name the right one.
+
+**Tests.** `TwoHoles.StatusNamesASecondFromBeforeBoth` failed before the fix. So did `.AreKnownToTheNextLeader`.

@@ -36,7 +36,6 @@ These are the [journal](../README.md)'s pages on snapshots, restores and second 
 | [FA1: Two standbys of one source both opened](../bugs/FA1-two-standbys-both-opened.md) | fixed in part |
 | [K37: A restore can't go on once its second has expired](../bugs/K37-a-restore-outlasted-its-second.md) | open |
 | [UK1: A power cut broke the archive's chains](../bugs/UK1-a-power-cut-broke-the-archives-chains.md) | fixed in part |
-| [UK2: Status named a second in an earlier hole](../bugs/UK2-status-named-a-second-in-an-earlier-hole.md) | fixed in part |
 | [ZA4: A step back that begins no era can mix a second, or end the archive's seconds](../bugs/ZA4-steps-that-begin-no-era.md) | fixed in part |
 
 ## Fixed bugs
@@ -98,6 +97,7 @@ These are the [journal](../README.md)'s pages on snapshots, restores and second 
 | [TO4: A snapshot that followed a purge kept the erased values](../bugs/TO4-a-snapshot-after-a-purge-keeps-erased-values.md) |
 | [TO5: One command left two snapshots](../bugs/TO5-one-command-left-two-snapshots.md) |
 | [TO6: A late base named files that a sweep had taken](../bugs/TO6-a-late-base-named-swept-files.md) |
+| [UK2: Status named a second in an earlier hole](../bugs/UK2-status-named-a-second-in-an-earlier-hole.md) |
 | [UO1, UO5, UO7: Switches that followed an earlier promotion](../bugs/UO1-UO5-UO7-switches-that-followed-an-earlier-one.md) |
 | [UO2, UO10: The place kept erased data that nothing needed](../bugs/UO2-UO10-the-place-kept-erased-data.md) |
 | [UO3, UO4: One request at a time never caught up](../bugs/UO3-UO4-one-request-at-a-time-never-caught-up.md) |

@@ -63,14 +63,6 @@ struct ArchiveOrder {
   bool on() const { return stage == Stage::kOn; }
 };
 
-// The leader sends it to the nodes, and they send it back, for a leader that lacks it.
-struct ArchiveNews {
-  ArchiveOrder order;
-  UnixMs archived_until = 0;    // No shard's log is needed from before this.
-  std::vector<NodeId> cut_off;  // Backups that are up, but for which the place does not work.
-  RestorePoint slowest;         // How far the shard that is furthest behind has come. Release 0.5.0 leaves it out.
-};
-
 // The first and the last of a run of seconds.
 struct TimeSpan {
   UnixMs first = 0;
@@ -91,6 +83,16 @@ struct ArchivedShard {
   ClockEra era_before_hole = 0;
 
   RestorePoint last() const { return {era, until}; }
+};
+
+// The leader sends it to the nodes, and they send it back, for a leader that lacks it.
+struct ArchiveNews {
+  ArchiveOrder order;
+  UnixMs archived_until = 0;    // No shard's log is needed from before this.
+  std::vector<NodeId> cut_off;  // Backups that are up, but for which the place does not work.
+  RestorePoint slowest;         // How far the shard that is furthest behind has come. Release 0.5.0 leaves it out.
+  // Chains that follow a hole which `slowest` has yet to pass, and that reports no longer name.
+  std::vector<ArchivedShard> earlier_chains;
 };
 
 struct ArchiveReport {

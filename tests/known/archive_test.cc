@@ -4,7 +4,6 @@
 #include "known/promised.h"
 #include "whole/harness/lagging_source_fixture.h"
 #include "whole/harness/script.h"
-#include "whole/harness/two_holes_fixture.h"
 
 namespace tercet::whole::archive_test {
 namespace {
@@ -59,14 +58,6 @@ TEST_F(KnownArchivePowerCut, ANodeReturnsTenSecondsAfterTheOthers) {
   ASSERT_TRUE(Succeeded(archive.AwaitPresent()));
   EXPECT_TRUE(Succeeded(diary.CheckAll(archive, 3)));
   Promised(archive.Times().size() == 1, "the archive has a hole");
-}
-
-using KnownTwoHoles = TwoHoles;
-
-TEST_F(KnownTwoHoles, TheLeaderChangesAfterTwoHolesWhileAShardIsDown) {
-  if (Triggered()) Start("control-1");
-  world.RunFor(30s);
-  Promised(LatestOfStatusCanBeRead(), "status names a second in a hole");
 }
 
 }  // namespace

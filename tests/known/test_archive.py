@@ -12,8 +12,3 @@ def test_an_archive_offers_new_seconds_though_the_time_fell_by_itself_before_the
 @known("UK1", seconds=3, strict=True)
 def test_a_power_cut_leaves_no_hole_though_one_node_returns_late():
     simulate_with_control("ANodeReturnsTenSecondsAfterTheOthers")
-
-
-@known("UK2", seconds=10, strict=True)
-def test_status_names_a_second_that_can_be_read_though_the_leader_has_changed():
-    simulate_with_control("TheLeaderChangesAfterTwoHolesWhileAShardIsDown")

@@ -91,6 +91,14 @@ TEST_F(ArchiveLag, TheLatestSecondOutlastsTheBaseOfAnAbandonedChain) {
   EXPECT_TRUE(Succeeded(CheckLatest()));
 }
 
+TEST_F(TwoHoles, AreKnownToTheNextLeader) {
+  for (int change = 0; change < 2; ++change) {
+    Start("control-1");
+    world.RunFor(30s);
+    EXPECT_TRUE(LatestOfStatusCanBeRead());
+  }
+}
+
 TEST_F(TwoHoles, StatusNamesASecondFromBeforeBoth) {
   EXPECT_EQ(cluster.Status().value().at("archive").at("latest"), FormatTime(archive.Times().back().last));
   EXPECT_TRUE(LatestOfStatusCanBeRead());

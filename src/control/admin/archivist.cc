@@ -43,6 +43,22 @@ auto OtherLabel(const std::string& place) {
 
 RestorePoint StartOf(const ArchivedShard& shard) { return {shard.era, shard.since}; }
 
+// Every check-in carries them, so there are only a few: the earliest holes, less those that lie within another.
+std::vector<ArchivedShard> ChainsAfterFirstHoles(const std::multimap<ShardId, ArchivedShard>& chains) {
+  constexpr size_t kMostHoles = 16;
+  std::vector<ArchivedShard> all;
+  for (const auto& [shard, chain] : chains) all.push_back(chain);
+  const auto before = [](const ArchivedShard& chain) { return RestorePoint{chain.era_before_hole, chain.before_hole}; };
+  std::ranges::sort(all, [&](const ArchivedShard& a, const ArchivedShard& b) {
+    return std::pair(before(a), StartOf(b)) < std::pair(before(b), StartOf(a));
+  });
+  std::vector<ArchivedShard> kept;
+  for (const ArchivedShard& chain : all) {
+    if (kept.size() < kMostHoles && (kept.empty() || StartOf(kept.back()) < StartOf(chain))) kept.push_back(chain);
+  }
+  return kept;
+}
+
 }  // namespace
 
 // An order with a wrong signature is dropped. If the secret has only been changed, the nodes bring it back.
@@ -338,6 +354,7 @@ void Archivist::Tick() {
     std::erase_if(progress_.earlier_chains,
                   [latest = LatestPoint()](const auto& each) { return StartOf(each.second) <= latest; });
   }
+  progress_.told_chains = ChainsAfterFirstHoles(progress_.earlier_chains);
   progress_.cut_off.clear();
   for (const Node* backup : BackupsThatAreUp()) {
     if (!reports_.at(backup->id()).checked) progress_.cut_off.push_back(backup->id());
@@ -375,6 +392,16 @@ void Archivist::NoteTime(const ArchiveReport& report) {
   era_ = report.era;
 }
 
+void Archivist::InheritChain(const ArchivedShard& chain) {
+  const auto heard = progress_.shards.find(chain.shard);
+  const bool replaced = heard != progress_.shards.end() && heard->second.shard.since != 0 &&
+                        StartOf(chain) >= StartOf(heard->second.shard);
+  const auto [first, end] = progress_.earlier_chains.equal_range(chain.shard);
+  const auto same = [&chain](const auto& each) { return StartOf(each.second) == StartOf(chain); };
+  if (!replaced && chain.shard < context_.cluster.shard_count && std::none_of(first, end, same))
+    progress_.earlier_chains.emplace(chain.shard, chain);
+}
+
 void Archivist::OnCheckIn(const CheckIn& check_in, CheckInReply& reply) {
   const ArchiveReport& report = check_in.report.archive;
   if (check_in.node.role == Role::kBackup) reports_[check_in.node.process.node] = report;
@@ -393,11 +420,12 @@ void Archivist::OnCheckIn(const CheckIn& check_in, CheckInReply& reply) {
       progress_.inherited_until = std::max(progress_.inherited_until, news->archived_until);
       const RestorePoint slowest = news->slowest.second != 0 ? news->slowest : RestorePoint{0, news->archived_until};
       progress_.inherited_slowest = std::max(progress_.inherited_slowest, slowest);
+      for (const ArchivedShard& chain : news->earlier_chains) InheritChain(chain);
     }
   }
   if (in_force_.revision != 0)
     reply.archive = {in_force_, progress_.until != 0 ? progress_.until : progress_.inherited_until, progress_.cut_off,
-                     progress_.until != 0 ? progress_.slowest : progress_.inherited_slowest};
+                     progress_.until != 0 ? progress_.slowest : progress_.inherited_slowest, progress_.told_chains};
   if (reply.archive && lazy) Hurry(reply.archive->order);
   if (!order().on() || report.run != order().run) return;
   const Instant now = context_.runtime.Now();

@@ -51,6 +51,7 @@ class Archivist : public Operation {
   struct Progress {
     std::map<ShardId, Heard> shards;
     std::multimap<ShardId, ArchivedShard> earlier_chains;  // Those that begin after the latest point.
+    std::vector<ArchivedShard> told_chains;                // Those of them that the nodes keep for the next leader.
     UnixMs inherited_until = 0;                            // From an earlier leader, by way of the nodes.
     UnixMs first = UINT64_MAX;       // The earliest second of the run. It precedes the order if clocks were set back.
     UnixMs until = 0;                // The least of all shards.
@@ -95,6 +96,8 @@ class Archivist : public Operation {
   RestorePoint LatestPoint() const;
   // How old the latest second is that a reader is offered.
   uint64_t LagMs() const;
+  // From ArchiveNews::earlier_chains.
+  void InheritChain(const ArchivedShard& chain);
   void NoteTime(const ArchiveReport& report);
 
   const OperationContext& context_;
