@@ -69,18 +69,20 @@ def test_status_has_a_line_for_each_gateway_until_it_stops(cluster, gateway):
     cluster.wait_status(lambda status: not line(status))
 
 
-def test_a_local_cluster_adds_and_removes_a_gateway_and_restarts_without_refusing_writes(cluster):
-    name = cluster.add("gateway")
-    assert "no settings" in cluster.run("local", "start", name, "--set=top_bytes=1GiB", check=False).stderr
-    cluster.stop()
-    cluster.up()
-    for node in cluster.nodes("gateway"):
-        assert Client((node["host"], node["port"])).ask("SET k v") == "+OK"
-    added = cluster.node(name)["pid"]
-    cluster.run("remove", name)
-    assert not runs(added) and [node["name"] for node in cluster.nodes("gateway")] == ["gateway-1"]
-    assert "gateway" in Client((cluster.node("write-1")["host"], cluster.node("write-1")["port"])).ask("GET k")
-    assert "none wrong" in cluster.run("bench", "--meters=100", "--rate=1k", "--duration=1s").stdout
+def test_a_local_cluster_adds_and_removes_a_gateway_and_restarts_without_refusing_writes(tmp_path):
+    """It has a cluster of its own, since a new gateway would follow those that earlier tests have killed."""
+    with Cluster(tmp_path / "cluster", **SHAPE) as cluster:
+        name = cluster.add("gateway")
+        assert "no settings" in cluster.run("local", "start", name, "--set=top_bytes=1GiB", check=False).stderr
+        cluster.stop()
+        cluster.up()
+        for node in cluster.nodes("gateway"):
+            assert Client((node["host"], node["port"])).ask("SET k v") == "+OK"
+        added = cluster.node(name)["pid"]
+        cluster.run("remove", name)
+        assert not runs(added) and [node["name"] for node in cluster.nodes("gateway")] == ["gateway-1"]
+        assert "gateway" in Client((cluster.node("write-1")["host"], cluster.node("write-1")["port"])).ask("GET k")
+        assert "none wrong" in cluster.run("bench", "--meters=100", "--rate=1k", "--duration=1s").stdout
 
 
 def test_a_gateway_keeps_to_its_memory_with_the_largest_requests_and_replies(tmp_path):
