@@ -19,6 +19,7 @@
 namespace tercet::cli {
 namespace {
 
+using bench::BlockForm;
 using bench::Mix;
 using bench::Surge;
 
@@ -101,6 +102,20 @@ Value BatchValue(bench::BatchSize& into) {
   return {"N[-N]", take, fmt::format("{}-{}", into.least, into.most)};
 }
 
+Value LifetimesValue(std::vector<Duration>& into) {
+  const auto take = [&into](std::string_view text) -> Result<> {
+    std::vector<std::string> items;
+    if (auto split = TextList(items, "").take(text); !split) return split;
+    if (items.empty()) return Fail(Code::kInvalid, "give at least one time");
+    into.assign(items.size(), {});
+    for (size_t i = 0; i < items.size(); ++i) {
+      if (auto parsed = Time(into[i], 1s, 3650 * 24h).take(items[i]); !parsed) return parsed;
+    }
+    return {};
+  };
+  return {"TIME,...", take, FormatDuration(into.front())};
+}
+
 // Gives the share of an operation that can't be sent to another, `times` over.
 void Substitute(bench::Shares& shares, bench::Op from, bench::Op to, double times) {
   shares[static_cast<size_t>(to)] += times * std::exchange(shares[static_cast<size_t>(from)], 0);
@@ -118,6 +133,9 @@ Result<> CompleteOptions(BenchFlags& flags) {
   bench::Options& options = flags.options;
   if (flags.verify_only && (options.state_path.empty() || flags.no_read_back)) {
     return Fail(Code::kUsage, "--verify-only reads back what an earlier run wrote; give that run's --state FILE");
+  }
+  if (options.data.block_keys >= options.data.keys_per_meter) {
+    return Fail(Code::kUsage, "--block-keys must be less than --keys-per-meter");
   }
   const auto cluster = flags.cluster.Resolved();
   if (!cluster) return Fail(cluster.error());
@@ -245,6 +263,12 @@ Command BenchCommand() {
           {"--meters", Count(options.data.meters, 1, bench::kMaxMeters),
            "Meters, of all parts together. Default: 20000 for the state mix, else 500."},
           {"--keys-per-meter", Count(options.data.keys_per_meter, 1, bench::kMaxKeysPerMeter), "Keys of each meter."},
+          {"--block-keys", Count(options.data.block_keys, 1, bench::kMaxKeysPerMeter),
+           "Those of them that hold blocks, in the history mix. Default: 23 of 50."},
+          {"--block-form",
+           Choice(options.data.block_form,
+                  {{"text", BlockForm::kText}, {"binary", BlockForm::kBinary}, {"json", BlockForm::kJson}}),
+           "What blocks hold: text that compresses to half, or load profiles in one of two forms."},
           {"--seed",
            {"N", OptionalCount(flags->seed, 0, UINT32_MAX, 0).take},
            "Fixes values and traffic. Default: random."},
@@ -262,6 +286,8 @@ Command BenchCommand() {
           {"--batch", BatchValue(options.batch), "Keys in each mset, multi or mget."},
           {"--expire-after", Time(options.expire_after, 1min, 3650 * 24h),
            "Give each SET this time to live. It must outlast the run, since a missing key counts as wrong."},
+          {"--lifetimes", LifetimesValue(options.lifetimes),
+           "An append adds a block under a new key, with one of these times to live. The op 'blocks' reads a meter's."},
           {"--late-share", Number(options.late_share, 0, 1), "Share of ifnewer messages that are up to a minute late."},
           {"--repeat-share", Number(options.repeat_share, 0, 1),
            "Share of ifnewer messages that repeat an earlier one."},

@@ -28,7 +28,7 @@ struct Second {
 // A calm second, two of surge with a move between them, and a calm one.
 std::array<Second, 4> Offer(Surge surge) {
   const Options options{.data = {.mix = Mix::kHistory, .meters = 1000},
-                        .shares = {9, 0, 0, 0, 0, 0, 1},
+                        .shares = {9, 0, 0, 0, 0, 0, 0, 1},
                         .rate = 100'000,
                         .surge = surge,
                         .surge_start = 1s,

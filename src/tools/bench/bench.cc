@@ -66,6 +66,9 @@ class Session {
     if (!main) return Fail(main.error());
     main_ = std::move(*main);
     posix::KeepHeapInHugePages();
+    ledger_.blocks().SetClock(main_->Now(), UnixTime() / 1ms);
+    if (options_.share(Op::kAppend) + options_.share(Op::kBlocks) > 0)
+      ledger_.blocks().Enable(ledger_.dataset().meters());
     main_->OnTerminate([this] { Interrupt(); });
     for (uint32_t thread = 0; thread < options_.threads; ++thread) {
       auto runtime = PosixRuntime::Create(quiet);
@@ -153,9 +156,14 @@ class Session {
 
   Result<> ReadBack() {
     std::this_thread::sleep_for(options_.backup_staleness * 11 / 10);
-    return RunUnwatched(Phase::kConnect).and_then([&] {
+    Result<> result = RunUnwatched(Phase::kConnect).and_then([&] {
       return Sweep(Phase::kReadBack, "Read back", Kind::kScan, report_.read_back);
     });
+    if (!result || !ledger_.blocks().enabled()) return result;
+    Tally blocks;
+    result = Sweep(Phase::kReadBlocksBack, "Read the appended blocks of", Kind::kScan, blocks);
+    report_.read_back.Extend(blocks);
+    return result;
   }
 
   Result<> Sweep(Phase phase, std::string_view verb, Kind counted, Tally& total) {

@@ -15,6 +15,7 @@ constexpr Duration kConnectPatience = 3s;
 constexpr int kSweepPatienceFactor = 6;
 constexpr size_t kSweepBytes = 8 * kMiB;
 constexpr size_t kMaxSweepRequests = 256;
+constexpr size_t kBlockSweepRequests = 12;
 // Past this, an open loop counts each new request as failed.
 constexpr size_t kMaxOutstanding = 1 << 20;
 // A generator that is behind still reads its replies.
@@ -120,11 +121,13 @@ bool Worker::AwaitConnections(Instant now) {
 
 bool Worker::FeedSweep(Instant now) {
   const Dataset& dataset = ledger_.dataset();
-  const size_t window = std::clamp<size_t>(kSweepBytes / dataset.MeanMeterBytes(), 1, kMaxSweepRequests);
+  const size_t window = phase_ == Phase::kReadBlocksBack
+                            ? kBlockSweepRequests
+                            : std::clamp<size_t>(kSweepBytes / dataset.MeanMeterBytes(), 1, kMaxSweepRequests);
   while (swept_ < traffic_.meters() && outstanding() < window) {
     const Meter meter = traffic_.MeterAt(swept_++);
     if (phase_ != Phase::kPreload && !IsSampled(options_, meter)) continue;
-    if (phase_ == Phase::kReadBack) {
+    if (phase_ == Phase::kReadBack || phase_ == Phase::kReadBlocksBack) {
       StartReadBack(meter, now);
       continue;
     }
@@ -140,7 +143,8 @@ bool Worker::FeedSweep(Instant now) {
 void Worker::StartReadBack(Meter meter, Instant now) {
   const size_t backups =
       std::max<size_t>(options_.expected_backups, router_.BackupsOf(ledger_.dataset().SlotOfMeter(meter)));
-  for (const Op op : {Op::kScan, Op::kGetCounter}) {
+  for (const Op op : {Op::kScan, Op::kGetCounter, Op::kBlocks}) {
+    if ((op == Op::kBlocks) != (phase_ == Phase::kReadBlocksBack)) continue;
     if (op == Op::kGetCounter && ledger_.counter(meter).known == 0) continue;
     for (uint32_t copy = 0; copy <= backups; ++copy) {
       Request& request = NewRequest(now);

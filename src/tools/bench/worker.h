@@ -11,11 +11,12 @@
 namespace tercet::bench {
 
 enum class Phase : uint8_t {
-  kConnect,   // Gets a fresh slot map, and opens connections.
-  kSurvey,    // Reads every key, and refuses to go on if one holds real data.
-  kPreload,   // Writes every key once.
-  kLoad,      // The measured part.
-  kReadBack,  // Reads every key from its owner and from each of its backups.
+  kConnect,         // Gets a fresh slot map, and opens connections.
+  kSurvey,          // Reads every key, and refuses to go on if one holds real data.
+  kPreload,         // Writes every key once.
+  kLoad,            // The measured part.
+  kReadBack,        // Reads every key from its owner and from each of its backups.
+  kReadBlocksBack,  // Likewise, for appended blocks.
 };
 
 // One thread of the generator. It starts requests for its own meters, and sees each through to its end.

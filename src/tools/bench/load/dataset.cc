@@ -6,6 +6,7 @@
 
 #include "base/hash.h"
 #include "base/slot.h"
+#include "tools/bench/load/load_profile.h"
 #include "tools/bench/load/random.h"
 
 namespace tercet::bench {
@@ -35,6 +36,35 @@ uint64_t Printable(uint64_t word) { return (word & 0x3f3f3f3f3f3f3f3f) + 0x30303
 
 Name TagOf(uint32_t number) { return Name().Add("{m").AddDigits(number, 8).Add("}"); }
 
+size_t SizeUpTo(size_t most, uint64_t draw) { return kLeastBlockBytes + (draw >> 32) % (most - kLeastBlockBytes + 1); }
+
+// The value starts with `mark`.
+void AppendDrawn(uint64_t draw, size_t size, uint64_t mark, BlockForm form, std::string& out) {
+  const size_t start = out.size();
+  out.resize(start + size);
+  Random random(draw);
+  const size_t text_size = form == BlockForm::kText ? size : std::min(size, 2 * kPieceBytes);
+  for (size_t done = 0; done < text_size;) {
+    char* piece = &out[start + done];
+    const size_t length = std::min(2 * kPieceBytes, text_size - done);
+    const size_t fresh = (length + 1) / 2;
+    for (size_t i = 0; i < fresh; i += sizeof(uint64_t)) {
+      const uint64_t word = Printable(random.Next());
+      if (i + sizeof word <= length) {
+        std::memcpy(piece + i, &word, sizeof word);
+      } else {
+        std::memcpy(piece + i, &word, length - i);
+      }
+    }
+    for (size_t i = 0; done == 0 && i < kVersionChars; ++i, mark >>= kBitsPerChar) {
+      piece[i] = static_cast<char>(kFirstChar + mark % (1U << kBitsPerChar));
+    }
+    std::memcpy(piece + fresh, piece, length - fresh);
+    done += length;
+  }
+  if (text_size < size) FillWithLoadProfile(form, random, std::span(out).subspan(start + text_size));
+}
+
 }  // namespace
 
 uint32_t ShareOfGroups(uint32_t meters, uint32_t which, uint32_t takers) {
@@ -49,7 +79,7 @@ Name& Name::Add(std::string_view text) {
   return *this;
 }
 
-Name& Name::AddDigits(uint32_t number, size_t digits) {
+Name& Name::AddDigits(uint64_t number, size_t digits) {
   for (size_t i = digits; i-- > 0; number /= 10) bytes_[size_ + i] = static_cast<char>('0' + number % 10);
   size_ += digits;
   return *this;
@@ -63,7 +93,8 @@ Dataset::Dataset(const DataShape& shape)
     }
     meters_ = numbers_.size();
   }
-  if (shape.mix == Mix::kHistory) small_keys_ -= std::lround(kHistoryKeyShare * shape.keys_per_meter);
+  if (shape.mix == Mix::kHistory)
+    small_keys_ -= shape.block_keys != 0 ? shape.block_keys : std::lround(kHistoryKeyShare * shape.keys_per_meter);
   const size_t last = small_sizes_.size() - 1;
   for (size_t i = 0; i < last; ++i) {
     const double position = static_cast<double>(i) / static_cast<double>(last - 1);
@@ -88,6 +119,20 @@ Name Dataset::NameOf(Key key) const { return Prefix(key.meter).AddDigits(key.ind
 Name Dataset::AbsentName(Key key) const { return NameOf(key).Add("x"); }
 Name Dataset::CounterName(Meter meter) const { return Name().Add("bench-count:").Add(Tag(meter).view()); }
 
+Name Dataset::BlockPrefix(Meter meter) const {
+  return Name().Add("bench-block:").Add(Tag(meter).view()).Add(":").AddDigits(shape_.clock_origin_ms, 8).Add(":");
+}
+
+Name Dataset::BlockName(Meter meter, UnixMs deadline) const { return BlockPrefix(meter).AddDigits(deadline, 13); }
+
+bool Dataset::IsSurplusKey(Meter meter, std::string_view name) const {
+  if (!name.starts_with(Prefix(meter).view())) return false;
+  for (uint32_t index = keys_per_meter(); index < kMaxKeysPerMeter; ++index) {
+    if (name == NameOf({meter, index}).view()) return true;
+  }
+  return false;
+}
+
 uint64_t Dataset::Draw(Key key, Version version) const {
   const std::array<uint32_t, 3> words = {Number(key.meter), key.index, version};
   return Hash({reinterpret_cast<const char*>(words.data()), sizeof words}, shape_.seed);
@@ -103,37 +148,29 @@ uint64_t Dataset::ClockOf(Meter meter, Stamp stamp) const {
 size_t Dataset::ValueSize(Key key, Version version) const {
   if (shape_.mix == Mix::kLarge) return kLargeBytes;
   const uint64_t draw = Draw(key, version);
-  const auto block = [&](size_t most) { return kLeastBlockBytes + (draw >> 32) % (most - kLeastBlockBytes + 1); };
-  if (key.index >= small_keys_) return block(kMostBlockBytes);
+  if (key.index >= small_keys_) return SizeUpTo(kMostBlockBytes, draw);
   const size_t size = small_sizes_[draw % small_sizes_.size()];
-  return size != 0 ? size : block(kMostShortBlockBytes);
+  return size != 0 ? size : SizeUpTo(kMostShortBlockBytes, draw);
 }
 
 void Dataset::AppendValue(Key key, Version version, std::string& out) const {
-  const size_t start = out.size();
-  const size_t size = ValueSize(key, version);
-  out.resize(start + size);
-  Random random(Draw(key, version));
-  // Masked, or all values would start alike.
-  uint64_t masked = version ^ static_cast<Version>(Draw(key, 0));
-  for (size_t done = 0; done < size;) {
-    char* piece = &out[start + done];
-    const size_t length = std::min(2 * kPieceBytes, size - done);
-    const size_t fresh = (length + 1) / 2;
-    for (size_t i = 0; i < fresh; i += sizeof(uint64_t)) {
-      const uint64_t word = Printable(random.Next());
-      if (i + sizeof word <= length) {
-        std::memcpy(piece + i, &word, sizeof word);
-      } else {
-        std::memcpy(piece + i, &word, length - i);
-      }
-    }
-    for (size_t i = 0; done == 0 && i < kVersionChars; ++i, masked >>= kBitsPerChar) {
-      piece[i] = static_cast<char>(kFirstChar + masked % (1U << kBitsPerChar));
-    }
-    std::memcpy(piece + fresh, piece, length - fresh);
-    done += length;
-  }
+  const bool block = shape_.mix == Mix::kLarge || key.index >= small_keys_;
+  // The version is masked, or all values would start alike.
+  AppendDrawn(Draw(key, version), ValueSize(key, version), version ^ static_cast<Version>(Draw(key, 0)),
+              block ? shape_.block_form : BlockForm::kText, out);
+}
+
+uint64_t Dataset::DrawBlock(Meter meter, UnixMs deadline) const {
+  return Draw({meter, kMaxKeysPerMeter}, static_cast<Version>(deadline));
+}
+
+size_t Dataset::BlockSize(Meter meter, UnixMs deadline) const {
+  return SizeUpTo(kMostBlockBytes, DrawBlock(meter, deadline));
+}
+
+void Dataset::AppendBlock(Meter meter, UnixMs deadline, std::string& out) const {
+  const uint64_t draw = DrawBlock(meter, deadline);
+  AppendDrawn(draw, BlockSize(meter, deadline), draw, shape_.block_form, out);
 }
 
 std::optional<Version> Dataset::VersionOf(Key key, std::string_view value, std::string& scratch) const {

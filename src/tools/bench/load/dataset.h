@@ -38,18 +38,19 @@ inline uint32_t PlaceInGroups(uint32_t index, uint32_t which, uint32_t takers) {
 class Name {
  public:
   Name& Add(std::string_view text);
-  Name& AddDigits(uint32_t number, size_t digits);
+  Name& AddDigits(uint64_t number, size_t digits);
   std::string_view view() const { return {bytes_.data(), size_}; }
 
  private:
-  std::array<char, 31> bytes_{};
+  std::array<char, 47> bytes_{};
   uint8_t size_ = 0;
 };
 
 // The keys, and each one's value at each version: a pure function of the shape. Thread-safe.
 //
 // A value is random printable text in which each piece is written twice. So it compresses about 2x, alone or beside
-// others, and shares nothing with any other value. Its first bytes give its version.
+// others, and shares nothing with any other value. Its first bytes give its version. A block may instead be a load
+// profile, from its second pair of pieces on.
 class Dataset {
  public:
   explicit Dataset(const DataShape& shape);
@@ -68,12 +69,19 @@ class Dataset {
   Name NameOf(Key key) const;      // {m00001234}:reg:07
   Name AbsentName(Key key) const;  // Never written. Sorts among the meter's keys.
   Name CounterName(Meter meter) const;
+  // bench-block:{m00001234}:RUN:DEADLINE. No other run has the same prefix.
+  Name BlockPrefix(Meter meter) const;
+  Name BlockName(Meter meter, UnixMs deadline) const;
+  // Whether `name` is one that a run with more keys for each meter could have left, among those of `meter`.
+  bool IsSurplusKey(Meter meter, std::string_view name) const;
 
   // What the meter's own clock read then, which is the version that IFNEWER is given.
   uint64_t ClockOf(Meter meter, Stamp stamp) const;
 
   size_t ValueSize(Key key, Version version) const;
   void AppendValue(Key key, Version version, std::string& out) const;
+  size_t BlockSize(Meter meter, UnixMs deadline) const;
+  void AppendBlock(Meter meter, UnixMs deadline, std::string& out) const;
   // Empty unless `value` is, byte for byte, one of this key's values.
   std::optional<Version> VersionOf(Key key, std::string_view value, std::string& scratch) const;
   // Whether `value` has the form of those of any run, whatever its seed and mix.
@@ -82,6 +90,7 @@ class Dataset {
  private:
   uint32_t Number(Meter meter) const;
   uint64_t Draw(Key key, Version version) const;
+  uint64_t DrawBlock(Meter meter, UnixMs deadline) const;
 
   DataShape shape_;
   std::vector<uint32_t> numbers_;  // Of each meter, when parts go by slot.

@@ -57,6 +57,7 @@ struct Ledger::Stored {
   std::vector<Bytes> states;
   Stamp clock = 0;
   bool own_counters = false;  // Release 0.2.0 counted under other names.
+  AppendedBlocks::Table blocks;
 };
 
 Ledger::Ledger(const DataShape& shape)
@@ -71,7 +72,7 @@ Ledger::Ledger(const DataShape& shape)
 }
 
 Result<> Ledger::Save(const std::string& path) const {
-  Stored stored{dataset_.shape(), preloaded_, {}, ViewOf(counters_), ViewOf(states_), clock_, true};
+  Stored stored{dataset_.shape(), preloaded_, {}, ViewOf(counters_), ViewOf(states_), clock_, true, blocks_.table()};
   for (const auto& [place, doubts] : doubts_) stored.doubts.push_back({place, doubts});
   std::string content = Encode(stored);
   content.insert(0, fmt::format("{}{:016x}", kMagic, Hash(content)));
@@ -92,6 +93,8 @@ Result<std::unique_ptr<Ledger>> Ledger::Load(const std::string& path) {
   if (!stored->own_counters) std::ranges::fill(ledger->counters_, Counter{});
   ledger->preloaded_ = stored->preloaded;
   ledger->clock_ = stored->clock;
+  if (!stored->blocks.empty() && stored->blocks.size() != ledger->dataset_.meters()) return damaged;
+  ledger->blocks_.table() = std::move(stored->blocks);
   for (auto& [place, doubts] : stored->doubts) ledger->doubts_[place] = std::move(doubts);
   return ledger;
 }

@@ -6,11 +6,10 @@
 #include <string>
 #include <vector>
 
+#include "tools/bench/load/appended_blocks.h"
 #include "tools/bench/load/dataset.h"
 
 namespace tercet::bench {
-
-enum class Outcome : uint8_t { kAcknowledged, kRefused, kUncertain };
 
 // What each key may hold, in 16 bytes a key. A meter belongs to one thread, and a key has one write in flight at most.
 //
@@ -72,6 +71,7 @@ class Ledger {
   std::string Describe(Key key, Version floor) const;
 
   Counter& counter(Meter meter) { return counters_[meter]; }
+  AppendedBlocks& blocks() { return blocks_; }
 
  private:
   struct State {
@@ -106,6 +106,7 @@ class Ledger {
   Stamp clock_;
   std::vector<State> states_;
   std::vector<Counter> counters_;
+  AppendedBlocks blocks_;
   mutable std::mutex doubts_mutex_;
   std::map<uint64_t, std::vector<Doubt>> doubts_;
 };

@@ -15,6 +15,7 @@
 namespace tercet::bench {
 
 enum class Mix : uint8_t { kState, kHistory, kLarge };
+enum class BlockForm : uint8_t { kText, kBinary, kJson };
 enum class Surge : uint8_t { kNone, kScattered, kContiguous };
 // What another store needs after a pipeline before its writes are on two machines.
 enum class Barrier : uint8_t { kNone, kWait, kWaitAof };
@@ -27,25 +28,28 @@ enum class Op : uint8_t {
   kIncr,
   kMset,
   kMulti,
+  kAppend,
   kGet,
   kGetHot,
   kGetAbsent,
   kMget,
   kScan,
   kRange,
+  kBlocks,
   kGetCounter,
   kSurvey
 };
 // The operations that a workload may name.
-inline constexpr std::array<std::string_view, 12> kOpNames = {"set", "del",     "ifnewer",    "incr", "mset", "multi",
-                                                              "get", "get-hot", "get-absent", "mget", "scan", "range"};
+inline constexpr std::array<std::string_view, 14> kOpNames = {"set",   "del",    "ifnewer", "incr",    "mset",
+                                                              "multi", "append", "get",     "get-hot", "get-absent",
+                                                              "mget",  "scan",   "range",   "blocks"};
 inline bool IsWrite(Op op) { return op < Op::kGet; }
 
 // Weights, by Op.
 using Shares = std::array<double, kOpNames.size()>;
 
 // The rollout mix, for each 100 keys written. An MSET writes six on average.
-inline constexpr Shares kRolloutShares = {28, 2, 60, 0, 1.667, 0, 2, 1.4, 0.2, 0.4, 0.2, 0.0025};
+inline constexpr Shares kRolloutShares = {28, 2, 60, 0, 1.667, 0, 0, 2, 1.4, 0.2, 0.4, 0.2, 0.0025};
 
 // Keys in one MSET, MULTI or MGET.
 struct BatchSize {
@@ -68,6 +72,8 @@ struct DataShape {
   uint64_t clock_origin_ms = 0;  // What a true clock reads at stamp 0.
   Duration clock_skew = 1s;      // Each meter's clock is off by up to this much.
   double ahead_share = 0.001;    // Of meters, whose clocks are years ahead.
+  BlockForm block_form = BlockForm::kText;
+  uint32_t block_keys = 0;  // Of a meter in the history mix. Zero: the usual share.
 };
 
 inline uint32_t PartOfSlot(Slot slot, uint32_t parts) { return uint64_t{slot} * parts / kSlotCount; }
@@ -93,14 +99,15 @@ struct Options {
   uint64_t traffic_seed = 0;
   Shares shares = kRolloutShares;
   BatchSize batch;
-  Duration expire_after{};      // Unless zero, each SET gets it as EX.
-  double late_share = 0.05;     // Of IFNEWER messages.
-  double repeat_share = 0.01;   // Likewise.
-  double large_share = 0.1;     // Of writes in the history mix.
-  bool blocks_in_turn = false;  // A meter overwrites its oldest block.
-  double busy_share = 0;        // Of requests: they go to a tenth of the meters.
-  double backup_share = 0.3;    // Of reads.
-  bool local_reads = false;     // Backups are read after READONLY LOCAL.
+  Duration expire_after{};              // Unless zero, each SET gets it as EX.
+  std::vector<Duration> lifetimes{1h};  // Each appended block draws one of these.
+  double late_share = 0.05;             // Of IFNEWER messages.
+  double repeat_share = 0.01;           // Likewise.
+  double large_share = 0.1;             // Of writes in the history mix.
+  bool blocks_in_turn = false;          // A meter overwrites its oldest block.
+  double busy_share = 0;                // Of requests: they go to a tenth of the meters.
+  double backup_share = 0.3;            // Of reads.
+  bool local_reads = false;             // Backups are read after READONLY LOCAL.
   Duration backup_staleness{};
   bool sets_apart = false;          // SET and MSET have connections of their own.
   bool reads_among_writes = false;  // Reads share the connections of writes.

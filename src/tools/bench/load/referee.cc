@@ -38,6 +38,7 @@ Referee::Referee(const Options& options, Ledger& ledger, Findings findings)
 
 void Referee::BeginWrite(const Request& request) {
   if (request.op == Op::kIncr) ledger_.counter(request.meter).busy = 1;
+  if (request.op == Op::kAppend) ledger_.blocks().BeginWrite(request.meter, request.deadline);
   ForEachKey(request, [&](Key key) { ledger_.BeginWrite(key, request.op == Op::kDel); });
 }
 
@@ -47,6 +48,7 @@ void Referee::EndWrite(const Request& request, Outcome outcome, Instant now) {
     counter.busy = 0;
     if (outcome == Outcome::kUncertain) ++counter.doubts;
   }
+  if (request.op == Op::kAppend) ledger_.blocks().EndWrite(request.meter, request.deadline, outcome, now);
   if (request.outdated && outcome == Outcome::kAcknowledged) outcome = Outcome::kRefused;
   const bool stamps = request.op != Op::kDel || !options_.del_keeps_version;
   ForEachKey(request, [&](Key key) {
@@ -62,6 +64,7 @@ void Referee::Encode(Request& request, Instant now, std::string& out) {
   request.replies_due = 1;
   request.written_bytes = 0;
   request.outdated = false;
+  request.sent = now;
   if (IsWrite(request.op)) return EncodeWrite(request, out);
   EncodeRead(request, now, out);
 }
@@ -87,6 +90,18 @@ void Referee::EncodeSet(Request& request, Key key, size_t more_words, std::strin
   wire::AppendBulk(out, fmt::format_int(options_.expire_after / 1s).c_str());
 }
 
+void Referee::EncodeAppend(Request& request, std::string& out) {
+  const Name name = dataset_.BlockName(request.meter, request.deadline);
+  const size_t size = dataset_.BlockSize(request.meter, request.deadline);
+  out += "*5\r\n$3\r\nSET\r\n";
+  wire::AppendBulk(out, name.view());
+  wire::AppendHeader(out, '$', size);
+  dataset_.AppendBlock(request.meter, request.deadline, out);
+  out += "\r\n$4\r\nPXAT\r\n";
+  wire::AppendBulk(out, fmt::format_int(request.deadline).c_str());
+  request.written_bytes = name.view().size() + size;
+}
+
 void Referee::EncodeWrite(Request& request, std::string& out) {
   const auto set = [&](Key key) { EncodeSet(request, key, 0, out); };
   const auto plain = [&](std::string_view command, const Name& name) {
@@ -102,6 +117,8 @@ void Referee::EncodeWrite(Request& request, std::string& out) {
       EncodeSet(request, FirstKey(request), 2, out);
       wire::AppendBulk(out, "IFNEWER");
       return wire::AppendBulk(out, fmt::format_int(dataset_.ClockOf(request.meter, request.stamp)).c_str());
+    case Op::kAppend:
+      return EncodeAppend(request, out);
     case Op::kMset:
       wire::AppendHeader(out, '*', 1 + 2 * std::popcount(request.keys));
       wire::AppendBulk(out, "MSET");
@@ -127,6 +144,8 @@ void Referee::EncodeRead(Request& request, Instant now, std::string& out) {
     return wire::AppendCommand(out, {"GET", dataset_.AbsentName(FirstKey(request)).view()});
   if (request.op == Op::kGetCounter)
     return wire::AppendCommand(out, {"GET", dataset_.CounterName(request.meter).view()});
+  if (request.op == Op::kBlocks)
+    return wire::AppendCommand(out, {"PREFIX", dataset_.BlockPrefix(request.meter).view()});
   if (request.op == Op::kSurvey) return EncodeMget(request, out);
   Key last;
   ForEachRead(request, [&](Key key) { note_floor(last = key); });
@@ -154,6 +173,8 @@ void Referee::Judge(Request& request, wire::Reply reply, Instant now) {
     well_formed = JudgeWrite(request, reply);
   } else if (request.op == Op::kGetAbsent) {
     well_formed = reply[0].type == kNil;
+  } else if (request.op == Op::kBlocks) {
+    well_formed = JudgeBlocks(request, reply, now);
   } else if (AsksMget(request, options_)) {
     well_formed = JudgeValues(request, reply, now);
   } else if (request.op == Op::kScan || request.op == Op::kRange) {
@@ -236,7 +257,7 @@ bool Referee::JudgeValues(const Request& request, wire::Reply reply, Instant now
   return well_formed;
 }
 
-// A key that is foreign, repeated or out of order is left over at the end.
+// A key that is foreign, repeated or out of order is left over at the end. An earlier run's surplus keys are passed by.
 bool Referee::JudgePairs(const Request& request, wire::Reply reply, Instant now) {
   if (reply[0].type != kArray) return false;
   wire::Reply rest = reply.subspan(1);
@@ -246,8 +267,36 @@ bool Referee::JudgePairs(const Request& request, wire::Reply reply, Instant now)
                          rest[0].text == dataset_.NameOf(key).view();
     JudgeValue(request, key, request.floors[place++], present ? rest[1] : wire::Token(), now);
     if (present) rest = rest.subspan(2);
+    if (key.index + 1 < dataset_.keys_per_meter()) return;
+    while (rest.size() >= 2 && dataset_.IsSurplusKey(key.meter, rest[0].text)) rest = rest.subspan(2);
   });
   return rest.empty();
+}
+
+bool Referee::JudgeBlocks(const Request& request, wire::Reply reply, Instant now) {
+  if (reply[0].type != kArray || reply.size() % 2 == 0) return false;
+  const AppendedBlocks& blocks = ledger_.blocks();
+  const Duration staleness = request.at_backup ? options_.backup_staleness : 0s;
+  const AppendedBlocks::ReadSpan span{blocks.TimeOfDay(request.sent - staleness), blocks.TimeOfDay(now)};
+  const Meter meter = request.meter;
+  std::vector<UnixMs> shown;
+  for (wire::Reply rest = reply.subspan(1); !rest.empty(); rest = rest.subspan(2)) {
+    const std::string_view digits = rest[0].text.substr(rest[0].text.rfind(':') + 1);
+    UnixMs deadline = 0;
+    std::from_chars(digits.begin(), digits.end(), deadline);
+    const Name name = dataset_.BlockName(meter, deadline);
+    if (rest[0].text != name.view() || (!shown.empty() && deadline <= shown.back())) return false;
+    shown.push_back(deadline);
+    scratch_.clear();
+    dataset_.AppendBlock(meter, deadline, scratch_);
+    if (rest[1].text != scratch_) Wrong(request, name, "showed bytes that this run never wrote there");
+    if (!blocks.MayShow(meter, deadline, span)) Wrong(request, name, "showed a block that had expired or was refused");
+  }
+  for (const UnixMs deadline : blocks.MustShow(meter, span)) {
+    if (!std::ranges::binary_search(shown, deadline))
+      Wrong(request, dataset_.BlockName(meter, deadline), "lacked a block that was acknowledged and had not expired");
+  }
+  return true;
 }
 
 bool Referee::JudgeValue(const Request& request, Key key, Version floor, const wire::Token& token, Instant now) {

@@ -28,6 +28,7 @@ class Referee final : public Speaker {
   void EncodeWrite(Request& request, std::string& out);
   void EncodeSet(Request& request, Key key, size_t more_words, std::string& out);
   void EncodePair(Request& request, Key key, std::string& out);
+  void EncodeAppend(Request& request, std::string& out);
   void EncodeRead(Request& request, Instant now, std::string& out);
   void EncodeMget(const Request& request, std::string& out);
   // Of the keys that a request names, or else covers, in order.
@@ -41,6 +42,7 @@ class Referee final : public Speaker {
   bool JudgeCounter(const Request& request, const wire::Token& token);
   bool JudgeValues(const Request& request, wire::Reply reply, Instant now);
   bool JudgePairs(const Request& request, wire::Reply reply, Instant now);
+  bool JudgeBlocks(const Request& request, wire::Reply reply, Instant now);
   bool JudgeValue(const Request& request, Key key, Version floor, const wire::Token& token, Instant now);
   void Wrong(const Request& request, const Name& key, std::string_view what);
 

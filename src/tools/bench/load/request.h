@@ -18,8 +18,9 @@ inline constexpr std::string_view kBarrierError = "BARRIER";
 struct Request {
   Op op = Op::kSet;
   Meter meter = 0;
-  uint64_t keys = 0;  // A bit for each of the meter's keys that it names. Scans name none, and cover all.
-  Stamp stamp = 0;    // Of an IFNEWER.
+  uint64_t keys = 0;    // A bit for each of the meter's keys that it names. Scans name none, and cover all.
+  Stamp stamp = 0;      // Of an IFNEWER.
+  UnixMs deadline = 0;  // Of an appended block.
   Slot slot = 0;
   Instant due;  // When it should have been sent. Latency counts from here.
 
@@ -32,6 +33,7 @@ struct Request {
   // Of the latest attempt.
   bool at_backup = false;
   bool outdated = false;  // An IFNEWER was answered with nil.
+  Instant sent;
   uint32_t replies_due = 0;
   uint32_t written_bytes = 0;
   std::vector<Version> floors;  // Of each key that it reads.

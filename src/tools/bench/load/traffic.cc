@@ -11,7 +11,7 @@ namespace {
 // A prime above any count of meters, so multiplying by it permutes them.
 constexpr uint64_t kScatter = 2654435761;
 constexpr uint32_t kBusyOneIn = 10;
-constexpr auto kLastWrite = static_cast<size_t>(Op::kMulti);
+constexpr auto kLastWrite = static_cast<size_t>(Op::kAppend);
 
 bool IsBatch(Op op) { return op == Op::kMset || op == Op::kMulti || op == Op::kMget; }
 
@@ -80,7 +80,12 @@ bool Traffic::Draw(Duration time, Request& request) {
   request.meter = hot ? DrawHotMeter(time) : DrawMeter();
   request.keys = 0;
   if (request.op == Op::kIncr && ledger_.counter(request.meter).busy == 0) return true;
-  if (request.op == Op::kIncr) request.op = Op::kSet;
+  if (request.op == Op::kIncr || (request.op == Op::kAppend && surge)) request.op = Op::kSet;
+  if (request.op == Op::kAppend) {
+    const Duration lifetime = options_.lifetimes[random_.Below(options_.lifetimes.size())];
+    request.deadline = ledger_.blocks().NewDeadline(request.meter, request.due, lifetime);
+    return true;
+  }
   if (request.op == Op::kIfNewer) return DrawMessage(time, request, surge);
   if (IsWrite(request.op)) return DrawWrittenKeys(request, surge);
   DrawRead(request);

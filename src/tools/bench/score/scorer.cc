@@ -11,7 +11,7 @@ constexpr size_t kMaxErrorCodes = 32;
 Kind KindOf(const Request& request, bool at_backup) {
   if (IsWrite(request.op)) return Kind::kWrite;
   if (request.op == Op::kRange) return Kind::kRange;
-  if (request.op == Op::kScan) return at_backup ? Kind::kBackupScan : Kind::kScan;
+  if (request.op == Op::kScan || request.op == Op::kBlocks) return at_backup ? Kind::kBackupScan : Kind::kScan;
   return at_backup ? Kind::kBackupRead : Kind::kRead;
 }
 
