@@ -3,6 +3,7 @@
 
     benchmarks/large_values.py --dir /srv/scratch
     benchmarks/large_values.py --dir /srv/scratch --patterns even --valkey
+    benchmarks/large_values.py --dir /srv/scratch --patterns lifetimes --turnovers 3
 
 It loads the data, writes twice as much again, and then measures one more turnover. Every key is read back at the end.
 Bytes are for each byte that users wrote, with all copies together. The network is that between servers. The holders'
@@ -38,7 +39,11 @@ PATTERNS = {
     "uneven": "--busy-share 0.8",
     "ring": "--blocks-in-turn",
     "uneven-ring": "--busy-share 0.5 --blocks-in-turn",
+    "lifetimes": "--ops set=90,append=10,blocks=0.01 --large-share 0 --keys-per-meter 28 --block-keys 1",
+    "half-lifetimes": "--ops set=95,append=5,blocks=0.01 --large-share 0.0526 --keys-per-meter 39 --block-keys 12",
 }
+# The share of the live data that is appended. It has three lifetimes, of which the longest is 16/7 of a turnover.
+APPENDED = {"lifetimes": 1.0, "half-lifetimes": 0.5}
 METER_BYTES = 770_000
 WRITE_BYTES = 3_500
 HOLDERS = 3
@@ -58,13 +63,16 @@ class Load:
 
     def __init__(self, options: argparse.Namespace, state: Path, flags: str) -> None:
         self._options = options
+        lifetimes = ",".join(f"{max(1000, options.seconds * 1000 * sevenths // 7)}ms" for sevenths in (1, 4, 16))
         self._command = (f"{options.bench} bench --json --mix history --ops set --threads 6 --timeout 30s {flags} "
-                         f"--state {state} --meters {round(options.gigabytes * 1e9 / METER_BYTES)}")
-        self.live_bytes: int = self._run("--duration 1s --rate 100")["preload"]["written_bytes"]
+                         f"--state {state} --meters {round(options.gigabytes * 1e9 / METER_BYTES)} "
+                         f"--lifetimes {lifetimes} {options.bench_flags}")
+        self.loaded_bytes: int = self._run("--duration 1s --rate 100")["preload"]["written_bytes"]
+        self.user_bytes = options.gigabytes * 1e9
 
     def overwrite(self) -> Json:
         seconds = self._options.seconds
-        pace = f"--rate {self.live_bytes / WRITE_BYTES / seconds:.0f}"
+        pace = f"--rate {self.user_bytes / WRITE_BYTES / seconds:.0f}"
         if self._options.flat_out:
             pace = f"--connections 96 --depth {self._options.depth}"
         return dict(self._run(f"--warmup {self._options.turnovers * seconds}s --duration {seconds}s {pace}")["total"])
@@ -141,7 +149,7 @@ def measure_tercet(pattern: str, options: argparse.Namespace) -> None:
         spent = {key: amount - before[key] for key, amount in tally(cluster).items()}
         total = overwrites.result()
         writes, each = spent["user", "writes"], total["written_bytes"] / total["write"]["keys"]
-        turnovers = (before["user", "writes"] - loaded["user", "writes"]) * each / load.live_bytes
+        turnovers = (before["user", "writes"] - loaded["user", "writes"]) * each / load.user_bytes
         print_speed(f"tercet {pattern}, after {turnovers:.1f} turnovers", total)
         print_causes("disk", "bytes", spent, writes * each)
         print_causes("network", "bytes", spent, writes * each)
@@ -150,9 +158,13 @@ def measure_tercet(pattern: str, options: argparse.Namespace) -> None:
             print_causes("waiting for a core", "µs a write", spent, writes)
             slowed = statistics.mean(any(node["throttling"] for node in nodes) for nodes in samples)
             print(f"  debt slowed the writers for {slowed:.0%} of the time")
+        stored = live / load.loaded_bytes
+        live += stored * load.user_bytes * APPENDED.get(pattern, 0)
         sizes = [sum(node["deep_bytes"] for node in nodes) / HOLDERS / live for nodes in samples]
         print(f"  files {statistics.mean(sizes):.2f} times the live data, and {max(sizes):.2f} at most; "
-              f"one copy is {live / load.live_bytes:.2f} bytes", flush=True)
+              f"one copy is {stored:.2f} bytes", flush=True)
+        folder = cluster.dir / "backup-1"
+        print(f"  {sum(path.is_file() for path in folder.rglob('*')):,} files on one backup", flush=True)
         load.read_back()
 
 

@@ -230,8 +230,8 @@ While writes go on, it ranks files by their dead bytes for each live one, times 
 Values from files that empty at very different rates go to different new files, so that quiet values are not moved again with busy ones (`lifetimes.cc`).
 If large values are overwritten at random, moving them is the largest part of all disk writes, and only a higher [`garbage_percent`](../../docs/cli.md#settings) lessens it.
 
-A merge also joins four or more files under 128 KiB. It moves one **slice** of values at most: 256 MiB, or twelve times its table up to 900 MiB for both, and never less than the table.
-So a merge needs room for its table and one slice, which is under 1 GiB for a shard of up to about 5 million keys. It moves less if the disk has no room for that, and a disk counts as full while it still has room for its largest table.
+A merge also joins four or more files under 128 KiB. It moves one **slice** of values at most: 256 MiB, or twelve times its table, and never less than the table. Table and slice may pass 900 MiB only within a sixteenth of the free room, and 12 GiB.
+So a merge needs room for its table and one slice, which on a tight disk is under 1 GiB for a shard of up to about 5 million keys. It moves less if the disk has no room for that, and a disk counts as full while it still has room for its largest table.
 A table is always written whole, and so is a value file that 0.1.0 made larger than a slice.
 
 Merges keep an even pace. A node reads three bytes for each that it was lately handed, and 16 MiB a second at least. The pace rises as garbage goes from 25% to 50% (a higher `garbage_percent` adds to both, and to those of strain below), or a

@@ -12,11 +12,6 @@ namespace {
 // All of a merge's input files share this much read-ahead.
 constexpr size_t kReadAheadBytes = 8 * kMiB;
 
-Cohort CohortOf(FileId file, const RunMerge::Options& options) {
-  const auto found = options.cohorts.find(file);
-  return found == options.cohorts.end() ? 0 : found->second;
-}
-
 // A merge down to the oldest run mostly finds overwrites, and any other mostly finds distinct keys.
 RunWriter::Forecast ForecastOf(const Runs& inputs, const RunMerge::Options& options) {
   RunWriter::Forecast forecast;
@@ -26,7 +21,8 @@ RunWriter::Forecast ForecastOf(const Runs& inputs, const RunMerge::Options& opti
     forecast.table_bytes = options.drop_tombstones ? std::max(forecast.table_bytes, info.table.bytes)
                                                    : forecast.table_bytes + info.table.bytes;
     for (const ValueFileUse& use : info.values) {
-      if (options.reclaim.contains(use.file.id)) forecast.value_bytes[CohortOf(use.file.id, options)] += use.live_bytes;
+      if (options.reclaim.contains(use.file.id))
+        forecast.value_bytes[options.cohorts.at(use.file.id)] += use.live_bytes;
     }
   }
   return forecast;
@@ -118,7 +114,7 @@ class MergeWork {
     worked_ += pointer.bytes;
     return source.Read(pointer.offset, pointer.bytes).and_then([&](std::string_view stored) {
       return values.Check(pointer, stored).and_then([&] {
-        return writer_.AddMoved(input.key(), *state, stored, CohortOf(pointer.file, options_));
+        return writer_.AddMoved(input.key(), *state, stored, options_.cohorts.at(pointer.file));
       });
     });
   }
@@ -156,7 +152,13 @@ class Merge final : public RunMerge {
  public:
   Merge(std::shared_ptr<FileStore> store, Runs inputs, Options options)
       : store_(std::move(store)), inputs_(std::move(inputs)), options_(std::move(options)) {
-    for (const auto& run : inputs_) options_.write.time.RaiseTo(run->info().logged());
+    std::vector<ValueFileUse> reclaimed;
+    for (const auto& run : inputs_) {
+      options_.write.time.RaiseTo(run->info().logged());
+      std::ranges::copy_if(run->info().values, std::back_inserter(reclaimed),
+                           [this](const ValueFileUse& use) { return options_.reclaim.contains(use.file.id); });
+    }
+    options_.cohorts = PartByLifetime(reclaimed, options_.cohorts, options_.write.time.wall);
   }
 
   Result<std::shared_ptr<const Run>> Step(uint64_t input_bytes) override {

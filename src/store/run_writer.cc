@@ -35,6 +35,24 @@ Result<> AddEntries(RunWriter& writer, std::span<const Entry> entries) {
   return {};
 }
 
+// It goes by stored sizes, so as to touch no small entry. A large value that has shrunk below the limit is not
+// counted, and joins the class of its deadline.
+RunWriter::Forecast ForecastOfEntries(std::span<const Entry> entries, const WriteOptions& options) {
+  RunWriter::Forecast forecast;
+  std::vector<LifetimeClasses::Value> values;
+  for (const auto& [key, state] : entries) {
+    forecast.table_bytes += key.size();
+    if (state.empty() || state.size() < options.large_value_bytes) {
+      forecast.table_bytes += state.size();
+    } else if (!HasPassed(ExpiryOf(state), options.time.wall)) {
+      values.push_back({ExpiryOf(state), state.size()});
+    }
+  }
+  forecast.classes = LifetimeClasses(values, options.time.wall);
+  for (const auto& [expires_at, bytes] : values) forecast.value_bytes[forecast.classes.Of(expires_at)] += bytes;
+  return forecast;
+}
+
 }  // namespace
 
 RunWriter::RunWriter(LocalStore& store, const WriteOptions& options, const Forecast& forecast)
@@ -43,6 +61,7 @@ RunWriter::RunWriter(LocalStore& store, const WriteOptions& options, const Forec
       may_label_(!options.only_tombstones),
       large_value_bytes_(std::max<uint64_t>(options.large_value_bytes, 1)),
       expected_value_bytes_(forecast.value_bytes),
+      classes_(forecast.classes),
       info_{.time = options.time.measured,
             .wall = options.time.wall,
             .forgotten = options.time.forgotten,
@@ -58,7 +77,8 @@ Result<> RunWriter::AddValue(std::string_view key, State state) {
     ++info_.remembered;
     info_.forget_by = std::max(info_.forget_by, state.forget_at);
   }
-  return state.size < large_value_bytes_ ? AddEncoded(key, state) : AddMoved(key, state, state.stored, 0);
+  if (state.size < large_value_bytes_) return AddEncoded(key, state);
+  return AddMoved(key, state, state.stored, classes_.Of(state.expires_at));
 }
 
 Result<> RunWriter::AddMoved(std::string_view key, State state, std::string_view stored, Cohort cohort) {
@@ -156,13 +176,7 @@ void RunWriter::Abandon() {
 
 Result<std::shared_ptr<const Run>> WriteRun(FileStore& store, const WriteOptions& options,
                                             std::span<const Entry> entries, LogIndex after, LogIndex upto) {
-  RunWriter::Forecast forecast;
-  uint64_t& value_bytes = forecast.value_bytes[0];
-  for (const auto& [key, state] : entries) {
-    forecast.table_bytes += key.size();
-    (state.size() < options.large_value_bytes ? forecast.table_bytes : value_bytes) += state.size();
-  }
-  RunWriter writer(LocalStore::Of(store), options, forecast);
+  RunWriter writer(LocalStore::Of(store), options, ForecastOfEntries(entries, options));
   auto run = AddEntries(writer, entries).and_then([&] { return writer.Finish(after, upto); });
   if (!run) writer.Abandon();
   return run;

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "store/expiry_profile.h"
+#include "store/lifetime_classes.h"
 #include "store/local_run.h"
 #include "store/local_store.h"
 #include "store/table_writer.h"
@@ -17,6 +18,7 @@ class RunWriter {
   struct Forecast {
     uint64_t table_bytes = 0;
     std::map<Cohort, uint64_t> value_bytes;
+    LifetimeClasses classes;  // The cohorts of the values that AddValue is given.
   };
 
   // Does no I/O.
@@ -80,6 +82,7 @@ class RunWriter {
   const bool may_label_;
   const uint64_t large_value_bytes_;
   std::map<Cohort, uint64_t> expected_value_bytes_;
+  const LifetimeClasses classes_;
   RunInfo info_;  // Its time and its counts of tombstones, so far.
   CeilingBuilder ceiling_;
   std::map<FileId, Use> uses_;

@@ -112,14 +112,19 @@ TEST(MergePolicy, TombstonesThatDeleteNothingAreGarbageThemselves) {
 }
 
 // Gives the most that one merge wrote.
-uint64_t MergeUntilSettled(std::vector<RunInfo>& runs) {
+uint64_t MergeUntilSettled(std::vector<RunInfo>& runs, uint64_t room_bytes = UINT64_MAX) {
   uint64_t most = 0;
   RunInfo& run = runs.at(0);
-  for (uint64_t number = 0; !PlanMerges(ShapeOf(runs)).empty(); ++number) {
-    const MergePlan plan = PlanMerges(ShapeOf(runs)).front();
-    std::erase_if(run.values, [&](const ValueFileUse& use) { return plan.reclaim.contains(use.file.id); });
-    const uint64_t moved = plan.work_bytes - run.table.bytes;
-    run.values.push_back({{{2, number}, moved}, moved});
+  ShardShape shape = ShapeOf(runs);
+  shape.room_bytes = room_bytes;
+  for (uint64_t number = 0; !PlanMerges(shape).empty();) {
+    MergePlan plan = PlanMerges(shape).front();
+    std::map<Cohort, uint64_t> outputs;
+    std::erase_if(run.values, [&](const ValueFileUse& use) {
+      if (plan.reclaim.contains(use.file.id)) outputs[plan.cohorts[use.file.id]] += use.live_bytes;
+      return plan.reclaim.contains(use.file.id);
+    });
+    for (const auto& [cohort, moved] : outputs) run.values.push_back({{{2, number++}, moved}, moved});
     most = std::max(most, plan.work_bytes);
   }
   return most;
@@ -128,10 +133,19 @@ uint64_t MergeUntilSettled(std::vector<RunInfo>& runs) {
 TEST(MergePolicy, AHugeShardIsReclaimedInSlices) {
   std::vector runs{RunOf(400 * kMiB)};
   for (uint64_t i = 0; i < 1000; ++i) runs[0].values.push_back({{{1, i}, 250 * kMiB}, 135 * kMiB});
-  EXPECT_LE(MergeUntilSettled(runs), kGiB);
+  EXPECT_LE(MergeUntilSettled(runs, 14 * kGiB), kGiB);
   uint64_t bytes = 0;
   for (const FileInfo& file : runs[0].Files()) bytes += file.bytes;
   EXPECT_LT(static_cast<double>(bytes) / static_cast<double>(runs[0].LiveBytes()), 1.3);
+}
+
+TEST(MergePolicy, WithRoomToSpareALargeTableIsATenthOfAReclaimAndNoFileIsHuge) {
+  std::vector runs{RunOf(740 * kMiB)};
+  for (uint64_t i = 0; i < 1000; ++i) runs[0].values.push_back({{{1, i}, 100 * kMiB}, 60 * kMiB});
+  const uint64_t most = MergeUntilSettled(runs, 500 * kGiB);
+  EXPECT_GE(most, 10 * runs[0].table.bytes);
+  EXPECT_LE(most, 13 * runs[0].table.bytes);
+  for (const FileInfo& file : runs[0].Files()) EXPECT_LT(file.bytes, kGiB);
 }
 
 TEST(MergePolicy, TheTableOfAShardOfSomeGigabytesIsATenthOfWhatAReclaimWrites) {
@@ -164,12 +178,59 @@ TEST(MergePolicy, SoundValueFilesAreJoinedOnlyWhenAShardHasTooMany) {
   std::vector runs{RunOf(20 * kMiB)};
   for (uint64_t i = 0; i < 9200; ++i) {
     runs[0].values.push_back({{{1, i}, 7 * kMiB}, 7 * kMiB});
-    if (i == 1000) {
+    if (i == 8000) {
       EXPECT_TRUE(PlanMerges(ShapeOf(runs)).empty());
     }
   }
   EXPECT_LE(MergeUntilSettled(runs), 300 * kMiB);
-  EXPECT_LT(runs[0].values.size(), 1300U);
+  EXPECT_LT(runs[0].values.size(), 8300U);
+}
+
+TEST(MergePolicy, AManifestStaysSmallBesideSmallFiles) {
+  std::vector runs{RunOf(kMiB)};
+  for (uint64_t i = 0; i < 8000; ++i) runs[0].values.push_back({{{1, i}, 130 * kKiB}, 130 * kKiB});
+  MergeUntilSettled(runs);
+  EXPECT_LT(runs[0].values.size(), 4100U);
+}
+
+TEST(MergePolicy, OnlyNeighboursAreJoinedAndThoseThatWillLiveLongestFirst) {
+  constexpr uint64_t kFiles = 9000;
+  for (const bool expiring : {false, true}) {
+    std::vector runs{RunOf(100 * kMiB)};
+    runs[0].upto = kFiles;
+    // Their order in the run says nothing of their ends.
+    const auto end_of = [](uint64_t number) { return 1 + number * 7919 % kFiles; };
+    for (uint64_t i = 0; i < kFiles; ++i) {
+      const UnixMs deadline = expiring ? 60'000 * end_of(i) : 0;
+      runs[0].values.push_back({{{1, i}, 1200 * kKiB}, 1200 * kKiB, deadline, expiring ? 1 : end_of(i)});
+    }
+    const MergePlan plan = PlanMerges(ShapeOf(runs)).at(0);
+    std::map<Cohort, std::set<uint64_t>> ends;
+    for (const FileId file : plan.reclaim) ends[plan.cohorts.at(file)].insert(end_of(file.number));
+    EXPECT_GT(plan.reclaim.size(), 800U);
+    for (const auto& [cohort, joined] : ends) {
+      EXPECT_LE(*joined.rbegin() - *joined.begin(), kFiles / 16);
+      EXPECT_GT(*joined.begin(), kFiles * 3 / 4);
+    }
+  }
+}
+
+TEST(MergePolicy, ShardsThatAreWrittenAlikeDoNotComeDueTogether) {
+  for (const ShardId first : {0, 100}) {
+    constexpr ShardId kShards = 12;
+    std::map<size_t, ShardId> due_after;
+    for (ShardId shard = first; shard < first + kShards; ++shard) {
+      std::vector runs{RunOf(kGiB)};
+      const auto due = [&] {
+        ShardShape shape = ShapeOf(runs);
+        shape.stagger = StaggerOf(shard);
+        return !PlanMerges(shape).empty();
+      };
+      while (!due()) runs.insert(runs.begin(), RunOf(kMiB));
+      ++due_after[runs.size()];
+    }
+    for (const auto& [runs, shards] : due_after) EXPECT_LE(shards, kShards / 3) << first;
+  }
 }
 
 TEST(MergePolicy, AFewDeletionsSettleLaterInALargerShard) {

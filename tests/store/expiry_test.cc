@@ -38,6 +38,32 @@ TEST_F(ExpiringValues, HaveTheBytesThatTheManualGives) {
   EXPECT_EQ(batch, "\1\0\x81\1"s + "\2\0\5"s + "\1\5k\x15\7\xac\2v");
 }
 
+TEST_F(ExpiringValues, OfDifferentLifetimesGoToFilesThatEachExpireWhole) {
+  const std::string value = RandomText(random_, 30'000, false);
+  const auto write = [&](const std::vector<UnixMs>& lives) {
+    std::string batch;
+    for (size_t i = 0; i < 120; ++i) {
+      const UnixMs life = lives[i % lives.size()];
+      const std::string key = fmt::format("{}:{:03}", upto_, i);
+      AppendMutation(batch, {.key = key, .value = value, .expires_at = life == 0 ? 0 : life + i}, kLarge);
+    }
+    return Write(batch);
+  };
+  const auto deadlines_of = [](const RunPtr& run) {
+    std::multiset<UnixMs> deadlines;
+    for (const ValueFileUse& use : run->info().values) deadlines.insert(use.expires_by / 1000);
+    return deadlines;
+  };
+  const Runs runs{write({16'000, 0, 1000, 4000}), write({16'000, 0, 1000, 4000})};
+  EXPECT_THAT(deadlines_of(runs[0]), testing::ElementsAre(0, 1, 4, 16));
+  EXPECT_THAT(deadlines_of(write({3000, 4000, 5000})), testing::ElementsAre(5));
+  EXPECT_THAT(deadlines_of(write({0, 1000, 3000, 9000, 27'000, 81'000})), testing::ElementsAre(0, 3, 27, 81));
+
+  const RunPtr joined = Must(Merge(machine_.store, {runs[1], runs[0]}, {kSmallBlocks, false, ValueFilesOf(runs)}));
+  EXPECT_THAT(deadlines_of(joined), testing::ElementsAre(0, 1, 4, 16));
+  EXPECT_EQ(Must(ReadAll({joined})), Must(ReadAll(runs)));
+}
+
 TEST_F(ExpiringValues, NoMergeUncoversAnOlderValue) {
   const RunPtr older = Write({{"k", "old"}, {"z", "old"}, {"zz", "old"}});
   for (const std::string& value : {std::string("new"), RandomText(random_, kLarge, false)}) {

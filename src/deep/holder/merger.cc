@@ -36,6 +36,7 @@ std::vector<FileInfo> NewFiles(const RunInfo& output, const std::vector<RunInfo>
 Merger::Merger(HolderParts& parts, ShardId shard, const Manifest& committed, const Trees& trees, Task on_change)
     : parts_(parts),
       shard_(shard),
+      stagger_(parts.merges.NextStagger()),
       committed_(committed),
       trees_(trees),
       on_change_(std::move(on_change)),
@@ -209,6 +210,7 @@ void Merger::Replan() {
   shape.room_bytes = std::min(parts_.room.free_bytes(), proposer_.second_room_bytes());
   if (parts_.runtime.Chaos("deep.no_room_to_merge")) shape.room_bytes = 0;
   shape.cramped = Cramped();
+  shape.stagger = stagger_;
   shape.erasure = committed_.erasure;
   shape.purge_bytes = PurgeBytes();
   shape.purge_rested = PurgeRested();

@@ -63,6 +63,7 @@ class Merger final : private MergePool::Client {
 
   HolderParts& parts_;
   ShardId shard_;
+  const double stagger_;
   const Manifest& committed_;
   const Trees& trees_;
   Task on_change_;

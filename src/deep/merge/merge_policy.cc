@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numbers>
 #include <optional>
+#include <ranges>
 #include <tuple>
 #include <utility>
 
@@ -11,7 +13,7 @@
 namespace tercet::deep {
 namespace {
 
-constexpr size_t kTierWidth = 6;                 // Wide tiers mean few rewrites; filters keep reads cheap.
+constexpr double kTierWidth = 6;                 // Wide tiers mean few rewrites; filters keep reads cheap.
 constexpr uint64_t kTinyTableBytes = 64 * kKiB;  // All smaller tables are one tier.
 constexpr size_t kCrowdedRuns = 18;              // From here runs are merged even if their sizes differ.
 constexpr size_t kCrowdedWidth = 4;
@@ -33,7 +35,7 @@ constexpr double kLeastHidden = 0.05;
 constexpr double kHiddenPerTableByte = 0.35;
 // On a busy shard, what has expired is worth a merge by itself if it is this many times the tables that would be
 // written.
-constexpr uint64_t kExpiredPerTableByte = 2;
+constexpr double kExpiredPerTableByte = 10;
 // A value file that will have expired whole within this time is left to do so, and is not rewritten.
 constexpr UnixMs kExpiresSoonMs = 45'000;
 
@@ -49,9 +51,23 @@ constexpr double kForecastMargin = 1.1;
 // It never moves less than they hold, so that the tables at most double the work.
 constexpr uint64_t kSliceBytes = 256 * kMiB;
 constexpr uint64_t kSlicePerTableByte = 12;
-constexpr uint64_t kMostOutputBytes = 900 * kMiB;
-// With more value files a shard's smallest are joined. That writes them again, so it waits as long as it can.
-constexpr size_t kMaxValueFiles = 1024;
+constexpr uint64_t kMostValueFileBytes = 900 * kMiB;
+// A merge writes more than one such file only within a small share of the room, since a backup takes the output of
+// several merge nodes at once.
+constexpr uint64_t kLargeMergesInRoom = 16;
+constexpr uint64_t kMostOutputBytes = 12 * kGiB;
+
+// Joining value files writes them again, so it waits until the shard has too many. But each install logs about 45
+// bytes for each file, so small files may be fewer: the manifest stays within about a third of the mean file.
+constexpr uint64_t kValueFilesAlwaysAllowed = 1024;
+constexpr uint64_t kMostValueFiles = 8192;
+constexpr uint64_t kMeanBytesPerValueFile = 128;
+// From this share of that bound, merges that happen anyway join files too, so no table is written only for a join.
+constexpr double kJoinAlongFrom = 0.875;
+constexpr size_t kMostJoinedGroups = 32;  // Each takes a descriptor and a buffer.
+
+// Factors are within this of 1, so tiers are from 4 to 8 runs wide.
+constexpr double kMostStagger = 0.4;
 
 constexpr uint64_t kLeastGarbageBytes = 256 * kKiB;     // Less is not worth the syncs while writes go on.
 constexpr double kSettleBytesPerSecond = 256.0 * kKiB;  // Bounds what a trickle of deletions can cause.
@@ -90,10 +106,18 @@ DeadShares DeadSharesOf(const ShardShape& shape) {
 
 bool Joinable(const ValueFileUse& use) { return use.file.bytes < kSliceBytes / 4; }
 
-size_t JoinableFiles(std::span<const RunInfo> runs) {
-  size_t count = 0;
-  for (const RunInfo& run : runs) count += static_cast<size_t>(std::ranges::count_if(run.values, Joinable));
-  return count;
+// The shard's joinable files, against the most that it should have.
+double FileCrowding(std::span<const RunInfo> runs) {
+  uint64_t count = 0;
+  uint64_t bytes = 0;
+  for (const RunInfo& run : runs) {
+    for (const ValueFileUse& use : run.values | std::views::filter(Joinable)) {
+      ++count;
+      bytes += use.file.bytes;
+    }
+  }
+  const uint64_t mean_bytes = bytes / std::max<uint64_t>(count, 1);
+  return Ratio(count, std::clamp(mean_bytes / kMeanBytesPerValueFile, kValueFilesAlwaysAllowed, kMostValueFiles));
 }
 
 bool ExpiresSoon(const ShardShape& shape, const ValueFileUse& use) {
@@ -135,10 +159,25 @@ std::vector<AgedFile> TaintedFiles(const ShardShape& shape) {
   return files;
 }
 
+// Gives each cohort more numbers, so that none of its files is huge. Returns the first number that is left.
+Cohort SplitLargeCohorts(std::span<const AgedFile> files, Cohorts& cohorts) {
+  Cohort next = kCohortsByDeathRate;
+  std::map<Cohort, std::pair<Cohort, uint64_t>> filling;  // The present number of each, and its bytes.
+  for (const AgedFile& file : files) {
+    Cohort& cohort = cohorts[file.use.file.id];
+    auto& [number, bytes] = filling.try_emplace(cohort, cohort, 0).first->second;
+    if (bytes > 0 && bytes + file.use.live_bytes > kMostValueFileBytes) std::tie(number, bytes) = std::pair(next++, 0);
+    bytes += file.use.live_bytes;
+    cohort = number;
+  }
+  return next;
+}
+
 // Chooses at most a slice of the value files to move. Requires: the plan's work is its tables.
-void ChooseReclaim(const ShardShape& shape, bool too_many_files, MergePlan& plan) {
+void ChooseReclaim(const ShardShape& shape, MergePlan& plan) {
   const uint64_t tables = plan.work_bytes;
-  const uint64_t with_slice = std::min(tables + std::max(kSlicePerTableByte * tables, kSliceBytes), kMostOutputBytes);
+  const uint64_t most_output = std::clamp(shape.room_bytes / kLargeMergesInRoom, kMostValueFileBytes, kMostOutputBytes);
+  const uint64_t with_slice = std::min(tables + std::max(kSlicePerTableByte * tables, kSliceBytes), most_output);
   const uint64_t most_work = std::min(std::max(with_slice, 2 * tables), shape.room_bytes / 2);
   const auto merged = [&](const AgedFile& file) {
     return file.run >= plan.first && file.run < plan.first + plan.count;
@@ -150,26 +189,41 @@ void ChooseReclaim(const ShardShape& shape, bool too_many_files, MergePlan& plan
     plan.work_bytes += file.use.live_bytes;
     taken.push_back(file);
   };
-  if (plan.purges) return void(std::ranges::for_each(TaintedFiles(shape), take));
-  std::ranges::for_each(Victims(shape), take);
-  // Files that are only joined go with the first cohort, or else they might not become fewer.
-  plan.cohorts = CohortsOf(taken, kLeastCohortBytes);
+  std::ranges::for_each(plan.purges ? TaintedFiles(shape) : Victims(shape), take);
+  if (!plan.purges) plan.cohorts = CohortsOf(taken, kLeastCohortBytes);
+  Cohort next_cohort = SplitLargeCohorts(taken, plan.cohorts);
+  if (plan.purges) return;
 
-  std::vector<AgedFile> small = AgedFilesOf(shape.runs);
-  std::erase_if(small, [&](const AgedFile& file) {
-    const bool joins = too_many_files ? Joinable(file.use) : file.use.file.bytes < kSmallValueFileBytes;
-    return !joins || !merged(file) || ExpiresSoon(shape, file.use);
+  std::vector<AgedFile> files = AgedFilesOf(shape.runs);
+  const double oldest_age = files.empty() ? 0 : std::ranges::max(files, {}, &AgedFile::age).age;
+  std::erase_if(files, [&](const AgedFile& file) {
+    return !merged(file) || !Joinable(file.use) || ExpiresSoon(shape, file.use) ||
+           plan.reclaim.contains(file.use.file.id);
   });
-  if (!too_many_files && small.size() < kSmallValueFilesToJoin) return;
-  std::ranges::stable_sort(small, {}, [](const AgedFile& file) { return file.use.live_bytes; });
-  std::ranges::for_each(small, take);
+  // Tiny files all go with the first cohort, or else they might not become fewer.
+  const auto tiny = std::ranges::stable_partition(
+      files, [](const AgedFile& file) { return file.use.file.bytes >= kSmallValueFileBytes; });
+  if (tiny.size() >= kSmallValueFilesToJoin) {
+    std::ranges::stable_sort(tiny, {}, [](const AgedFile& file) { return file.use.live_bytes; });
+    std::ranges::for_each(tiny, take);
+    files.erase(tiny.begin(), tiny.end());
+  }
+  if (FileCrowding(shape.runs) <= kJoinAlongFrom) return;
+  const std::vector<std::vector<AgedFile>> groups = GroupsToJoin(std::move(files), oldest_age, shape.time.wall);
+  for (const std::vector<AgedFile>& group : groups | std::views::take(kMostJoinedGroups)) {
+    if (plan.work_bytes + group[0].use.live_bytes + group[1].use.live_bytes > most_work) continue;
+    taken.clear();
+    std::ranges::for_each(group, take);
+    for (const AgedFile& file : taken) plan.cohorts[file.use.file.id] = next_cohort;
+    ++next_cohort;
+  }
 }
 
-MergePlan Plan(const ShardShape& shape, size_t first, size_t count, double urgency, bool join = false) {
+MergePlan Plan(const ShardShape& shape, size_t first, size_t count, double urgency) {
   MergePlan plan{.first = first, .count = count, .includes_oldest = first + count == shape.runs.size()};
   plan.urgency = std::max(urgency, Ratio(shape.runs.size(), kSlowAtRuns));
   for (const RunInfo& run : shape.runs.subspan(first, count)) plan.work_bytes += run.table.bytes;
-  ChooseReclaim(shape, join, plan);
+  ChooseReclaim(shape, plan);
   return plan;
 }
 
@@ -217,7 +271,9 @@ Outcome OutcomeOf(const ShardShape& shape) {
 
 // Expiry makes garbage with no hand-off, so nothing else may ever bring on the merge that drops it.
 bool WorthDroppingExpired(const ShardShape& shape, const Outcome& outcome) {
-  if (outcome.expired_bytes >= std::max(kLeastGarbageBytes, kExpiredPerTableByte * outcome.table_bytes)) return true;
+  const double per_table_byte = Ratio(outcome.expired_bytes, outcome.table_bytes);
+  if (outcome.expired_bytes >= kLeastGarbageBytes && per_table_byte >= kExpiredPerTableByte * shape.stagger)
+    return true;
   if (Ratio(outcome.expired_bytes, outcome.kept_bytes) < kMaxIdleGarbage) return false;
   if (shape.cramped || shape.idle >= shape.settle_after * 2 / 3) return true;
   // The shard may be busy. If its keys expire all the time, a merge for each tenth would write each byte ten times.
@@ -269,8 +325,9 @@ std::optional<MergePlan> PlanFullMerge(const ShardShape& shape) {
   const Outcome outcome = OutcomeOf(shape);
   const double garbage = Ratio(outcome.hidden_bytes + outcome.dead_bytes, outcome.kept_bytes);
   const bool settle = WorthSettling(shape, garbage) || WorthDroppingExpired(shape, outcome);
+  // The stagger only brings this forward, since it also bounds the space of a shard that is alone on its node.
   if (outcome.hidden_bytes >= kLeastGarbageBytes && Ratio(outcome.hidden_bytes, outcome.kept_bytes) >= kLeastHidden &&
-      Ratio(outcome.hidden_bytes, outcome.table_bytes) >= kHiddenPerTableByte) {
+      Ratio(outcome.hidden_bytes, outcome.table_bytes) >= kHiddenPerTableByte * std::min(shape.stagger, 1.0)) {
     // Bounded, because a young shard has a huge ratio and little to lose. A plain cap would make ties, and starve some.
     MergePlan plan = Plan(shape, 0, shape.runs.size(), 2 * garbage / (1 + garbage));
     plan.can_wait = !settle && garbage < kMaxGarbage;
@@ -289,13 +346,14 @@ std::optional<MergePlan> PlanForGarbage(const ShardShape& shape) {
 
 // The newest stretch of enough runs in which none is much larger than the newer ones.
 std::optional<MergePlan> PlanTierMerge(const ShardShape& shape) {
+  const auto width = static_cast<size_t>(std::lround(kTierWidth * shape.stagger));
   for (size_t first = 0; first < shape.runs.size(); ++first) {
     uint64_t largest = std::max(kTinyTableBytes, shape.runs[first].table.bytes);
     size_t end = first;
     for (; end < shape.runs.size() && shape.free[end] && shape.runs[end].table.bytes <= 2 * largest; ++end) {
       largest = std::max(largest, shape.runs[end].table.bytes);
     }
-    if (end - first >= kTierWidth) return Plan(shape, first, end - first, 0);
+    if (end - first >= width) return Plan(shape, first, end - first, 0);
   }
   return std::nullopt;
 }
@@ -342,13 +400,12 @@ std::optional<MergePlan> PlanMending(const ShardShape& shape) {
 }
 
 std::optional<MergePlan> PlanJoin(const ShardShape& shape) {
-  if (JoinableFiles(shape.runs) <= kMaxValueFiles) return std::nullopt;
-  const auto fullest = std::ranges::max_element(shape.runs, {}, [](const RunInfo& run) {
-    return JoinableFiles({&run, 1});
-  });
+  if (FileCrowding(shape.runs) <= 1) return std::nullopt;
+  const auto fullest = std::ranges::max_element(
+      shape.runs, {}, [](const RunInfo& run) { return std::ranges::count_if(run.values, Joinable); });
   const auto index = static_cast<size_t>(fullest - shape.runs.begin());
   if (!shape.free[index]) return std::nullopt;
-  MergePlan plan = Plan(shape, index, 1, 0, true);
+  MergePlan plan = Plan(shape, index, 1, 0);
   return plan.reclaim.size() > 1 ? std::optional(std::move(plan)) : std::nullopt;
 }
 
@@ -361,7 +418,7 @@ std::optional<MergePlan> PlanErasureStep(ShardShape shape, size_t first) {
   const uint64_t least = plan.work_bytes + (tainted.empty() ? 0 : tainted.front().use.live_bytes);
   if (least > shape.purge_bytes && !shape.purge_rested) return std::nullopt;
   shape.room_bytes = std::min(shape.room_bytes, std::max(least, shape.purge_bytes));
-  ChooseReclaim(shape, false, plan);
+  ChooseReclaim(shape, plan);
   return plan.reclaim.empty() && !tainted.empty() ? std::nullopt : std::optional(std::move(plan));
 }
 
@@ -400,6 +457,11 @@ Bulk& Bulk::operator-=(const Bulk& other) {
   cramped -= other.cramped;
   excused_bytes -= other.excused_bytes;
   return *this;
+}
+
+// Any stretch of the multiples of the golden ratio falls evenly.
+double StaggerOf(uint32_t arrival) {
+  return 1 + kMostStagger * (2 * std::fmod(0.5 + arrival * std::numbers::phi, 1) - 1);
 }
 
 Bulk BulkOf(const ShardShape& shape) {

@@ -36,6 +36,7 @@ struct ShardShape {
   Erasure erasure;                    // The manifest's.
   uint64_t purge_bytes = UINT64_MAX;  // What a purge may write now, and leave every holder's disk short of full.
   bool purge_rested = false;          // It has waited for more in vain, so it may take the smallest step that fits.
+  double stagger = 1;                 // See StaggerOf.
 
   // Whether less garbage is worth a merge.
   bool frugal() const { return cramped || idle >= settle_after; }
@@ -68,6 +69,11 @@ struct Bulk {
   Bulk& operator+=(const Bulk& other);
   Bulk& operator-=(const Bulk& other);
 };
+
+// Shards that are loaded together and written alike would come due together, for ever. So each multiplies its
+// thresholds by a factor of its own, near 1. `arrival` counts the shards that came to the merge node before it. See
+// journal/even-merges.md.
+double StaggerOf(uint32_t arrival);
 
 // Requires: there is a run.
 Bulk BulkOf(const ShardShape& shape);

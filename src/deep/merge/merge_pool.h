@@ -45,6 +45,7 @@ class MergePool {
   // The shard's plans are the client's, until Withdraw, and its part in bulk() is now `bulk`.
   void Update(ShardId shard, Client& client, const Bulk& bulk);
   void Withdraw(ShardId shard);
+  double NextStagger() { return StaggerOf(arrivals_++); }
   void Add(std::shared_ptr<Job> job);
   // Call it every kTick.
   void Tick(double hand_off_bytes_per_second);
@@ -74,6 +75,7 @@ class MergePool {
   Callback<ShardId> on_end_;
   std::map<ShardId, Client*> clients_;  // Those that have plans.
   std::map<ShardId, Bulk> bulks_;
+  uint32_t arrivals_ = 0;
   Bulk bulk_;  // Their sum.
   std::vector<std::shared_ptr<Job>> jobs_;
   std::deque<std::shared_ptr<Job>> ready_;  // Waiting for a thread.
