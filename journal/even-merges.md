@@ -2,7 +2,7 @@
 
 Area: storage. Kind: decision. State: current.
 
-The first sections are from the speed work that followed 0.2.0, which was [set aside](patches/after-0.2.0-speed-work.patch). The last tells of its port.
+The first sections are from the speed work that followed 0.2.0, which was [set aside](patches/after-0.2.0-speed-work.patch). The last two tell of its port, and of the wave that remained.
 
 ## The problem
 
@@ -55,3 +55,27 @@ a hand-off is 3 to 6% of its shard; at Larkspur's size it is about 11%. LZ4 comp
 Only the node's pace was ported. It is lifted while any holder's disk is full, since only merges give room back. Copies of a merge's output are not paced, and spares stay at a tenth.
 With 8 shards of about 20 MB on a busy machine, the merge node wrote 121 MB/s at the 95th percentile before, and 96 to 122 after. There one hand-off or merge is itself the burst, so that run
 says nothing of waves. `Flow.AMergeKeepsToItsNodesPace` holds the pace in the simulator.
+
+## Shards that come due together
+
+The pace did not end the waves. [On the fleet](fleet-of-0.6.0.md#why-the-last-were-last), the merge debt went from 8 to 86 GB in a minute, which was over a third of the data.
+
+`merge_model blocks=0 small_keys=50 rate=7800 warm=0 measured=1 shards=12 weight=512 timeline=1` has that load on one merge node's twelve shards. It prints the share of the node's data that is merged in each round of hand-offs, and `alike=1` gives the old policy.
+
+| Writes a second | Thresholds | The first rounds, % of the data | Busiest round | Most space | Disk bytes |
+|---|---|---|---|---|---|
+| 2 million | Alike | 0 0 0 0 0 **15** 0 0 0 0 0 **15** 0 **33** 8 8 0 8 | 33% | 1.33 | 7.20 |
+| 2 million | Staggered | 0 0 0 2 3 4 3 5 0 11 8 12 8 9 8 9 2 9 | 13% | 1.25 | 7.14 |
+| 600,000 (`rate=2344`) | Alike | | 30% | 1.34 | 8.50 |
+| 600,000 | Staggered | | 12% | 1.25 | 8.26 |
+
+One shard is 8% of such a node, so the busiest round now has one merge of all runs and a few of tiers.
+
+We had blamed the tiers, and staggered only their width at first. With 37 shards, that left the busiest round at 30%. The large wave had another cause. A node wants its garbage under 25%, but no shard's merge was worth it until 35% of its
+tables was hidden. So the node went past its bound with nothing to do, and then all shards qualified in the same round.
+
+**The rule:** each shard has a factor between 0.6 and 1.4. It multiplies the width of a tier, the expired bytes that are worth a merge, and that 35%. The last is only ever lowered, since it bounds the space of a shard that is alone on its node.
+Raising it too was no smoother, and wrote 2% more.
+
+The factor follows the order in which shards came to the merge node, by multiples of the golden ratio. By the shard's number, a node with every 21st shard had nearly one factor for all, and the fleet had 21 merge nodes.
+A hash of the number gave 7 of 12 shards one width. None of this has run on a fleet yet.

@@ -31,6 +31,7 @@ These are the [journal](../README.md)'s pages on memtables, runs, merges, copies
 | [The shape of the deep levels, and where values go](../deep-levels.md) | decision | current |
 | [The size of the deep levels](../deep-space.md) | decision | current |
 | [Merges at an even pace](../even-merges.md) | decision | current |
+| [Value files that die whole](../files-die-whole.md) | decision | current |
 | [Formats that can change](../formats.md) | decision | current |
 | [Pacing hand-offs, and what still stalls the log](../hand-off-pace.md) | decision | current |
 | [Handing runs over, and fencing installs](../hand-off.md) | decision | current |

@@ -46,6 +46,11 @@ struct WriteOptions {
   uint64_t stamp = 0;  // See RunInfo.
   // Only the tombstones of a merge's inputs. The table gets no label, so no salvage takes it for all of their writes.
   bool only_tombstones = false;
+  // This machine's time of day, which only decides what values share a file. The logged one stands still until a value
+  // expires.
+  UnixMs local_wall = 0;
+
+  UnixMs RoughWall() const { return std::max(time.wall, local_wall); }
 };
 
 // Blocks. `entries` are sorted by key and distinct, and may be none. A failure leaves no file behind.

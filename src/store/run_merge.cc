@@ -158,7 +158,7 @@ class Merge final : public RunMerge {
       std::ranges::copy_if(run->info().values, std::back_inserter(reclaimed),
                            [this](const ValueFileUse& use) { return options_.reclaim.contains(use.file.id); });
     }
-    options_.cohorts = PartByLifetime(reclaimed, options_.cohorts, options_.write.time.wall);
+    options_.cohorts = PartByLifetime(reclaimed, options_.cohorts, options_.write.RoughWall());
   }
 
   Result<std::shared_ptr<const Run>> Step(uint64_t input_bytes) override {

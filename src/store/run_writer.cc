@@ -48,7 +48,7 @@ RunWriter::Forecast ForecastOfEntries(std::span<const Entry> entries, const Writ
       values.push_back({ExpiryOf(state), state.size()});
     }
   }
-  forecast.classes = LifetimeClasses(values, options.time.wall);
+  forecast.classes = LifetimeClasses(values, options.RoughWall());
   for (const auto& [expires_at, bytes] : values) forecast.value_bytes[forecast.classes.Of(expires_at)] += bytes;
   return forecast;
 }

@@ -351,7 +351,8 @@ WriteOptions ShardTop::Options(bool for_offer) const {
           .large_value_bytes = context_.settings.large_value_bytes,
           .compress = for_offer,
           .keep_filter = context_.budget.has_room_for_filters(),
-          .stamp = stamp_};
+          .stamp = stamp_,
+          .local_wall = static_cast<UnixMs>(context_.runtime.WallClock() / 1ms)};
 }
 
 uint64_t ShardTop::flushable_bytes() const {

@@ -64,6 +64,16 @@ TEST_F(ExpiringValues, OfDifferentLifetimesGoToFilesThatEachExpireWhole) {
   EXPECT_EQ(Must(ReadAll({joined})), Must(ReadAll(runs)));
 }
 
+TEST_F(ExpiringValues, ArePartedByTheLocalClockBeforeAnyTimeIsLogged) {
+  WriteOptions options = kSmallBlocks;
+  options.local_wall = 1'800'000'000'000;
+  const std::string value = RandomText(random_, 300'000, false);
+  std::string batch;
+  AppendMutation(batch, {.key = "a", .value = value, .expires_at = options.local_wall + 24h / 1ms}, kLarge);
+  AppendMutation(batch, {.key = "b", .value = value, .expires_at = options.local_wall + 96h / 1ms}, kLarge);
+  EXPECT_EQ(Must(WriteRun(*machine_.store, options, EntriesOf(batch), 0, 1))->info().values.size(), 2);
+}
+
 TEST_F(ExpiringValues, NoMergeUncoversAnOlderValue) {
   const RunPtr older = Write({{"k", "old"}, {"z", "old"}, {"zz", "old"}});
   for (const std::string& value : {std::string("new"), RandomText(random_, kLarge, false)}) {

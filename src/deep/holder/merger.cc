@@ -210,6 +210,7 @@ void Merger::Replan() {
   shape.room_bytes = std::min(parts_.room.free_bytes(), proposer_.second_room_bytes());
   if (parts_.runtime.Chaos("deep.no_room_to_merge")) shape.room_bytes = 0;
   shape.cramped = Cramped();
+  shape.local_wall = parts_.runtime.WallClock() / 1ms;
   shape.stagger = stagger_;
   shape.erasure = committed_.erasure;
   shape.purge_bytes = PurgeBytes();
@@ -282,7 +283,8 @@ void Merger::Start(MergePlan plan) {
   RunMerge::Options options{{.shard = shard_,
                              .large_value_bytes = parts_.settings.large_value_bytes,
                              .time = committed_.logged(),
-                             .stamp = committed_.Stamp()},
+                             .stamp = committed_.Stamp(),
+                             .local_wall = static_cast<UnixMs>(parts_.runtime.WallClock() / 1ms)},
                             plan.includes_oldest,
                             std::move(plan.reclaim),
                             masks,

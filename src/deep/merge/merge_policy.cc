@@ -209,7 +209,8 @@ void ChooseReclaim(const ShardShape& shape, MergePlan& plan) {
     files.erase(tiny.begin(), tiny.end());
   }
   if (FileCrowding(shape.runs) <= kJoinAlongFrom) return;
-  const std::vector<std::vector<AgedFile>> groups = GroupsToJoin(std::move(files), oldest_age, shape.time.wall);
+  const std::vector<std::vector<AgedFile>> groups =
+      GroupsToJoin(std::move(files), oldest_age, std::max(shape.time.wall, shape.local_wall));
   for (const std::vector<AgedFile>& group : groups | std::views::take(kMostJoinedGroups)) {
     if (plan.work_bytes + group[0].use.live_bytes + group[1].use.live_bytes > most_work) continue;
     taken.clear();

@@ -37,6 +37,7 @@ struct ShardShape {
   uint64_t purge_bytes = UINT64_MAX;  // What a purge may write now, and leave every holder's disk short of full.
   bool purge_rested = false;          // It has waited for more in vain, so it may take the smallest step that fits.
   double stagger = 1;                 // See StaggerOf.
+  UnixMs local_wall = 0;              // As in WriteOptions.
 
   // Whether less garbage is worth a merge.
   bool frugal() const { return cramped || idle >= settle_after; }
