@@ -31,6 +31,8 @@ class FakeOwner : public ScanHost {
         map_(map),
         listener_(*runtime.network().Listen({name, 1}, [this](auto stream) { peers.Accept(std::move(stream)); })) {
     peers.SetDirectory([&map](NodeId node) { return map.nodes.at(node).address; });
+    peers.Serve<CallRoll>(
+        [this](const Process&, CallRoll, Responder<CallRoll> respond) { respond(CallRoll::Reply{stamp}); });
   }
 
   void Serve(ShardId id, Shard shard, Epoch follows = {}) {
@@ -86,6 +88,8 @@ class FakeOwner : public ScanHost {
     done({});
   }
 
+  std::vector<EpochWitness> WitnessesOf(const std::vector<ShardEpoch>&) override { return witnesses; }
+
   void ResumeCommits(ShardId shard) override {
     for (Task& write : std::exchange(held_[shard], {})) write();
   }
@@ -97,6 +101,8 @@ class FakeOwner : public ScanHost {
   ScanParticipant participant;
   ScanCoordinator coordinator;
   std::map<ShardId, Shard> shards;
+  std::vector<EpochWitness> witnesses;
+  uint64_t stamp = 1;  // As a witness.
   Task before_pin;
   Task before_confirm;
   Instant replays_until;
@@ -107,6 +113,7 @@ class FakeOwner : public ScanHost {
   Duration listing_time{};  // Of each page.
   uint64_t read_bytes = 0;
   std::optional<Error> next_step_fails;
+  std::map<std::string, UnixMs> deadlines;  // That the rows of steps show.
 
  private:
   static constexpr Duration kCommitTime = 300us;
@@ -144,6 +151,9 @@ class FakeOwner : public ScanHost {
       if (auto error = std::exchange(owner_.next_step_fails, std::nullopt)) return done(Fail(*error));
       query_.step = size;
       Answer answer = rows_.Ask(query_).value();
+      for (Row& row : answer.rows) {
+        if (owner_.deadlines.contains(row.key)) row.expires_at = owner_.deadlines[row.key];
+      }
       owner_.read_bytes += ReplyBytes(answer);
       if (!answer.rows.empty() && answer.rows.back().stops) {
         query_.range = RangeFrom(*query_.range, answer.rows.back().key, query_.reverse);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "resp/commands/conditions.h"
 #include "resp/commands/key_estimate.h"
 #include "resp/commands/privileges.h"
 #include "resp/commands/versioned.h"
@@ -59,16 +60,17 @@ bool Permit::Covers(const KeyRange& range, Use use) const {
   });
 }
 
+Denial Permit::Lacking(const auth::Privilege& privilege) const {
+  return {Denial::Reason::kCommand, privilege.name,
+          fmt::format("NOPERM User {} has no permissions to run the '{}' command", user(), privilege.name)};
+}
+
 std::optional<Denial> Permit::Check(const Command& command, Args args, bool in_transaction, uint64_t& steps) const {
   using enum Denial::Reason;
   if (command.group == Group::kLogin) return std::nullopt;
   const size_t place = PrivilegeOf(command, args);
   const CommandPrivilege& privilege = AllPrivileges()[place];
-  if (!allowed_[place]) {
-    const std::string& name = privilege.name;
-    return Denial{kCommand, name,
-                  fmt::format("NOPERM User {} has no permissions to run the '{}' command", user(), name)};
-  }
+  if (!allowed_[place]) return Lacking(privilege);
   // A library that reconnects may send the rest of a transaction by itself, or send it without its watch. MULTI itself
   // is allowed: were it denied, the writes behind it would run one by one.
   if (rights_.versioned_only && command.group == Group::kWrite &&
@@ -78,7 +80,13 @@ std::optional<Denial> Permit::Check(const Command& command, Args args, bool in_t
                               "DELIFNEWER, or with SET IFNEWER that has neither GET nor KEEPTTL",
                               user())};
   }
-  const Use use{privilege.reads || (command.verb == Verb::kSet && SetReads(args)), command.group == Group::kWrite};
+  for (Args rest = args.subspan(1); command.verb == Verb::kExec && !rest.empty();) {
+    const Parse<Guard> guard = TakeCondition(rest);
+    if (!guard) break;  // It is refused later.
+    if (std::optional<Denial> denial = Check(*guard->command, guard->args(), in_transaction, steps)) return denial;
+  }
+  const bool reads = command.verb == Verb::kCondition ? command.needs == Needs::kValue : privilege.reads;
+  const Use use{reads || (command.verb == Verb::kSet && SetReads(args)), command.group == Group::kWrite};
   if (command.verb == Verb::kInfo && NamesSection(args, "keyspace") && !MayReadAll())
     return Denial{kKey, "", "NOPERM No permissions to access a key: counting keys takes the right to read them all"};
   if (command.works_on_range()) {
