@@ -133,6 +133,21 @@ TEST_F(GatewayAtItsStart, TakesAStrangersFenceForEnoughOnlyOnceTheCrashIsLongAgo
   EXPECT_EQ(StartAnother(500ms), kNoCrash);
 }
 
+TEST(GatewaysOfANode, ACrashIsSettledThoughTheNodeHasYetToReadOfIt) {
+  sim::World world(1);
+  sim::Host& host = world.AddHost("node");
+  const auto serve = [&](std::vector<Presence> runs) {
+    if (host.running()) host.Kill();
+    KnownGateways known(host.Boot());
+    for (const Presence& run : runs) known.Note(run, 0);
+    world.RunFor(1s);
+    return known.Ask(runs.back()).value().gateways.size();
+  };
+  const Reach open{.open = true};
+  EXPECT_EQ(serve({{.gateway = 1, .reach = open, .folder = 1}, {.gateway = 2, .reach = open, .folder = 2}}), 1);
+  EXPECT_EQ(serve({{.gateway = 3, .reach = open, .folder = 1, .cleared = true}}), 1);
+}
+
 TEST_F(GatewayAtItsStart, WithAUsedFolderFindsOnlyTheRunsThatThisHasForgotten) {
   gateway.host().CutPower();
   EXPECT_EQ(StartAnother(500ms, /*fences=*/false, {.folder = kFirstFolder, .follows = kFirstRun}), kNoCrash);

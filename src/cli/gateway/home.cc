@@ -94,16 +94,16 @@ Result<> Home::Identify(uint64_t random) {
 }
 
 // Release 0.5.0 names no run, and the nodes know none of its own.
-Result<> Home::BeginRun(bool reloads, uint64_t stamp) {
+Result<> Home::BeginRun(std::optional<uint64_t> inherited, uint64_t stamp) {
   const auto number_in = [this](const char* file) {
     return ParseDecimal<uint64_t>(ReadWholeFile(path_ + file).value_or(""));
   };
   const std::optional<uint64_t> last = number_in(kRunFile);
-  if (!reloads && !unproven()) {
+  if (!inherited && !unproven()) {
     if (auto marked = ReplaceFile(path_ + kUnprovenFile, std::to_string(last.value_or(stamp))); !marked) return marked;
   }
   follows_ = unproven() ? number_in(kUnprovenFile).value_or(0) : last.value_or(stamp);
-  run_ = reloads && last ? *last : std::max(stamp, last.value_or(0) + 1);
+  run_ = inherited.value_or(0) != 0 ? *inherited : std::max(stamp, last.value_or(0) + 1);
   return run_ == last ? Result<>() : ReplaceFile(path_ + kRunFile, std::to_string(run_));
 }
 

@@ -32,8 +32,8 @@ class Home {
   // Whether a marker there shows a crash.
   static bool ShowsCrash(const std::string& path);
 
-  // Call it once, before Settle. A reload goes on with its predecessor's run. `stamp` is about the time, in ns.
-  Result<> BeginRun(bool reloads, uint64_t stamp);
+  // Call it once, before Settle. A reload goes on with the `inherited` run. `stamp` is about the time, in ns.
+  Result<> BeginRun(std::optional<uint64_t> inherited, uint64_t stamp);
   // These three are as in resp::link::Presence.
   uint64_t id() const { return id_; }
   uint64_t run() const { return run_; }

@@ -278,7 +278,8 @@ class Process {
     auto channel = posix::Channel::Over(std::move(socket));
     if (!channel) return runtime_.Log(Severity::kWarning, "refused a hand-over: " + channel.error().message);
     TellSiblings(true);
-    const Offer offer{.last_client_id = shared_->connections_received, .cluster_id = shared_->cluster_id};
+    const Offer offer{
+        .last_client_id = shared_->connections_received, .cluster_id = shared_->cluster_id, .run = home_.run()};
     if (suitor_ || !inheritance_.SendOffer(*channel, offer)) return;
     suitor_ = std::make_unique<Successor>(runtime_, std::move(*channel), Placer());
     suitor_->Await([this](bool serves) { serves ? Retire() : CarryOn(); });
@@ -497,7 +498,8 @@ Result<> RunGatewayProcess(const GatewayProcessOptions& options, Task serving) {
   auto inheritance = Inheritance::Gather(*home, options.listen, options.socket_path);
   if (!inheritance) return Fail(inheritance.error());
   const uint64_t stamp = (*runtime)->WallClock() / 1ns + (*runtime)->Random() % 1'000'000;
-  if (auto begun = home->BeginRun(inheritance->predecessor.has_value(), stamp); !begun) return begun;
+  const auto inherited = inheritance->predecessor ? std::optional(inheritance->offered.run) : std::nullopt;
+  if (auto begun = home->BeginRun(inherited, stamp); !begun) return begun;
   if (options.socket_mode && chmod(options.socket_path.c_str(), *options.socket_mode) != 0)
     return posix::SystemFailure("can't set the mode of", options.socket_path);
   auto crash_watch = CrashWatch::Open(home->path() + "/vigil", kRefuseAfterCrash);

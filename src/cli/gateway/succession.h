@@ -24,6 +24,7 @@ struct Offer {
   uint64_t network = 0;            // The namespace in which those addresses hold.
   uint64_t last_client_id = 0;
   uint64_t cluster_id = 0;  // The one that its clients are connected to. Zero if it has met none.
+  uint64_t run = 0;         // As in Home. Zero from release 0.5.0.
 };
 
 // Its descriptor is the connection's socket.

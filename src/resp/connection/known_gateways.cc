@@ -21,13 +21,15 @@ KnownGateways::Saved KnownGateways::Read(Disk& disk) {
       .value_or(Saved());
 }
 
-void KnownGateways::Note(const Presence& presence, uint64_t roll_call_heard) {
+void KnownGateways::Note(Presence presence, uint64_t roll_call_heard) {
   if (presence.reach.host.size() > kLongestHost) return;
   if (!entries_.contains(presence.gateway)) MakeRoom();
   Entry& entry = entries_[presence.gateway];
   entry.heard = runtime_.Now();
   entry.answered = std::max(entry.answered, roll_call_heard);
   entry.fenced = false;
+  // The processes of one run differ in this, and each of their hails would be saved.
+  if (entry.presence.gateway == presence.gateway) presence.follows = entry.presence.follows;
   // Hails on other links may be older than the last word.
   if (!entry.presence.stopped && entry.presence != presence) {
     entry.presence = presence;
@@ -83,8 +85,12 @@ void KnownGateways::SyncFile() {
     file_ = FileState::kReading;
     const auto read = [&disk = runtime_.disk()] { return Read(disk); };
     runtime_.Compute(Pool::kRead, read, life_.Bind([this](const Saved& saved) {
+      const std::map<uint64_t, Entry> heard = entries_;
       for (const auto* runs : {&saved.running, &saved.stopped}) {
         for (const Presence& run : *runs) entries_.try_emplace(run.gateway, Entry{run, runtime_.Now()});
+      }
+      for (const auto& [gateway, entry] : heard) {
+        if (entry.presence.cleared) Settle(entry);
       }
       file_ = FileState::kIdle;
       Tick();

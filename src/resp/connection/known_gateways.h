@@ -35,7 +35,7 @@ class KnownGateways {
   // A hail may have been under way for long. So a gateway shows that it lives by the number of a roll call, which rises
   // whenever another needs to know.
   uint64_t roll_call() const { return roll_call_; }
-  void Note(const Presence& presence, uint64_t roll_call_heard);
+  void Note(Presence presence, uint64_t roll_call_heard);
   // Nothing until the file has been read. Requires: the asker has just been noted.
   std::optional<Sightings> Ask(const Presence& asker);
   // Call it once a second.
