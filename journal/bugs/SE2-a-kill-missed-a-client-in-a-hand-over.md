@@ -17,4 +17,4 @@ Area: gateway. Kind: bug. State: fixed.
 The first fix guessed that a hand-over takes a second. One rule replaces it: **a connection is always in some process's roster.** The old process lists one that it has handed over until the new one's note says that it has arrived, and a kill that matches it meanwhile is carried out on arrival. If the old process has gone first, the new one trusts no list until its threads have admitted all that came.
 A kill now searches its own and the others' connections under one lock, and a killed connection can't depart.
 
-Two counters of departures and arrivals in shared memory would be shorter, but one connection that is lost on the way would stop every later kill. `test_a_kill_finds_a_client_that_moves_long_after_the_reload` is the test.
+Two counters of departures and arrivals in shared memory would be shorter, but one connection that is lost on the way would stop every later kill. `RostersInAHandOver.*` stops a connection on its way. `test_a_kill_finds_a_client_that_moves_long_after_the_reload` runs real processes, but the race is too narrow for it: the program before the fix passed its one run.

@@ -16,7 +16,7 @@ Area: archive. Kind: bug. State: fixed in part.
 
 ## Later
 
-**After the upgrade, nothing remains.** The gap was the age of the saved time. While the archive is on, each poll now saves it, so a fall of 4 s ends at least 3 s behind it, across a restart too. That begins an era, and drift of 2 s does not. It costs each node one small synced file a second, beside the record that each shard logs each second anyway. `ArchiveErasAcrossAStop.*` tries five ages.
+**After the upgrade, nothing remains.** The gap was the age of the saved time. While the archive is on, each poll now saves it, so a fall of 4 s ends at least 3 s behind it, across a restart too. That begins an era, and drift of 2 s does not. It costs each node one small synced file a second, beside the record that each shard logs each second anyway. `ArchiveErasAcrossAStop.*` tries five ages, of which three fail if the time is saved as seldom as before.
 
 Not chosen: letting an owner begin an era when its log shows a fall, since it does not know the era of a second that another owner logged. Beginning one at every quick restart would cost each shard a base.
 

@@ -136,8 +136,9 @@ TEST_F(GatewayAtItsStart, TakesAStrangersFenceForEnoughOnlyOnceTheCrashIsLongAgo
 TEST(GatewaysOfANode, ACrashIsSettledThoughTheNodeHasYetToReadOfIt) {
   sim::World world(1);
   sim::Host& host = world.AddHost("node");
+  ASSERT_TRUE(host.Boot().disk().MakeFolder("node"));
   const auto serve = [&](std::vector<Presence> runs) {
-    if (host.running()) host.Kill();
+    host.Kill();
     KnownGateways known(host.Boot());
     for (const Presence& run : runs) known.Note(run, 0);
     world.RunFor(1s);
