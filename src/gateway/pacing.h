@@ -2,9 +2,9 @@
 
 // A packet, with the wake-ups at both its ends, costs as much as dozens of writes. So while a stream of writes passes
 // through a thread, clients that don't wait for each reply are served in rounds. A round reads their sockets and the
-// links, and sends all that has come of it. There is one just before each beat of the nodes, and a busy thread has
-// another halfway between. So a write loses at most a beat, on its way out, and a read two. Clients that wait for their
-// replies are served at once. See journal/gateway-rounds.md.
+// quiet links, and sends all that has come of it. There is one before each beat of the nodes, so a write loses at most
+// a beat each way. Clients that only read are read in every second round. Clients that wait for their replies are
+// served at once. See journal/gateway-rounds.md.
 
 #include <cstdint>
 
@@ -19,7 +19,7 @@ inline constexpr size_t kClientsOfACrowd = 256;
 // For how long either is taken to go on. It spans the lulls between an owner's commits.
 inline constexpr Duration kStreamLingers = 32ms;
 
-inline constexpr Duration kRoundGap = kFlushBeat / 2;  // The shorter one.
+inline constexpr Duration kRoundGap = kFlushBeat / 2;  // What is put off runs halfway between rounds too.
 inline constexpr Duration kLeadOfBeat = 1ms;
 inline void AtNextRound(Runtime& runtime, Task task) { AtNextBeat(runtime, kRoundGap, std::move(task), kLeadOfBeat); }
 
@@ -35,17 +35,20 @@ class RoundMembership {
  public:
   bool holds(Instant now) const { return now < until_; }
 
-  void Join(Stream& stream, Instant now) {
-    if (until_ - now > kStreamLingers / 2) return;
+  Duration period() const { return period_; }
+
+  void Join(Stream& stream, Instant now, Duration period = kFlushBeat) {
+    if (std::exchange(period_, period) == period && until_ - now > kStreamLingers / 2) return;
     until_ = now + kStreamLingers;
-    stream.ReadAtBeats(kStreamLingers);
+    stream.ReadAtBeats(kStreamLingers, period);
   }
   void Leave(Stream& stream) {
-    if (std::exchange(until_, {}) != Instant()) stream.ReadAtBeats({});
+    if (std::exchange(until_, {}) != Instant()) stream.ReadAtBeats({}, period_);
   }
 
  private:
   Instant until_;
+  Duration period_ = kFlushBeat;
 };
 
 // What a client's recent input says of its patience.
@@ -61,15 +64,23 @@ class ClientPace {
   void OnInput(const Input& input, Instant now) {
     if (input.overlaps && (input.writes == 0 || ++overlaps_ > kInputsToJudge)) overlaps_until_ = now + kMemory;
     if (input.overlaps || input.reads + input.writes > 1) pipelines_until_ = now + kMemory;
-    if (input.ample || (input.reads >= kReadsOfABatch && input.reads > input.writes)) eager_until_ = now + kMemory;
+    if (input.writes > 0) writes_until_ = now + kMemory;
+    if (!input.ample && (input.reads < kReadsOfABatch || input.reads <= input.writes)) return;
+    // One batch may only be what piled up in a pause, such as behind a scan.
+    eager_until_ = now + (now - std::exchange(batch_at_, now) < kEagerFor ? kEagerFor : kFlushBeat);
   }
 
   // Whether it can wait for rounds.
   bool patient(Instant now) const { return now < overlaps_until_ && now >= eager_until_; }
+  // A client's reads are few for each packet, and have no beat to meet.
+  Duration period(Instant now) const { return now < writes_until_ ? kFlushBeat : 2 * kFlushBeat; }
   bool pipelines(Instant now) const { return now < pipelines_until_; }
 
  private:
   static constexpr Duration kMemory = 1s;
+  // After batch upon batch. It is short, since all of a thread's clients send batches while it catches up after a
+  // stall.
+  static constexpr Duration kEagerFor = 100ms;
   // Such a reader pays for its own packets, and rounds would cap its rate if it keeps a fixed number of reads in
   // flight.
   static constexpr uint64_t kReadsOfABatch = 16;
@@ -79,6 +90,8 @@ class ClientPace {
   uint64_t overlaps_ = 0;
   Instant overlaps_until_;
   Instant pipelines_until_;
+  Instant writes_until_;
+  Instant batch_at_;
   Instant eager_until_;
 };
 
