@@ -12,7 +12,7 @@ import pytest
 from known.marks import known, promised
 from ops.gateways import SHAPE, Client, await_end, by_hand
 from ops.pools import allow_many_files, peak_mib_under_pool, writes
-from support.cluster import Cluster, wait_until
+from support.cluster import Cluster
 
 
 @pytest.fixture
