@@ -10,7 +10,7 @@ import time
 # Building a status costs the controller time in proportion to the nodes.
 INTERVAL_SECONDS = 5
 NODE_FIELDS = ("shards", "writes_per_second", "commit_p99_us", "loop_delay_us", "link_delay_us", "disk_delay_us",
-               "ailment", "capacity")
+               "ailment", "capacity", "relief", "loop_busy_percent", "stolen_percent")
 
 
 def main() -> None:

@@ -102,6 +102,7 @@ struct Vitals {
   // Release 0.5.0 leaves these out.
   std::optional<uint64_t> stall_wait_us;  // See StallMeter.
   uint64_t loop_busy_percent = 0;
+  uint64_t stolen_percent = 0;  // Of its whole machine. See StolenPercent.
 };
 
 inline constexpr uint64_t kHungAfterUs = 2'000'000;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <memory>
+#include <numeric>
 #include <utility>
 
 #include "cluster/messages.h"
@@ -78,7 +79,8 @@ Vitals SelfProbe::vitals() const {
           .stalls = {Microseconds(stalls[0]), Microseconds(stalls[1])},
           .log_syncs = log_disk_failures_.in_a_row == 0 && Microseconds(ProbeWait()) <= kHungAfterUs,
           .stall_wait_us = Microseconds(stall_meter_.Wait(runtime_.Now())),
-          .loop_busy_percent = work_.lasting_us() / Microseconds(kBeat / 100)};
+          .loop_busy_percent = work_.lasting_us() / Microseconds(kBeat / 100),
+          .stolen_percent = std::reduce(stolen_percents_.begin(), stolen_percents_.end()) / stolen_percents_.size()};
 }
 
 void SelfProbe::Failures::Note(const Result<>& written) {
@@ -139,6 +141,8 @@ void SelfProbe::NoteWork() {
   const Duration before = std::exchange(worked_, runtime_.LoopCpuTime());
   work_.Add(
       std::chrono::duration_cast<Duration>((worked_ - before) * (Seconds(kBeat) / Seconds(std::max(length, kBeat)))));
+  const MachineTimes earlier = std::exchange(machine_times_, runtime_.MachineCpuTimes());
+  stolen_percents_[beats_ % stolen_percents_.size()] = StolenPercent(earlier, machine_times_, length);
 }
 
 void SelfProbe::Beat() {

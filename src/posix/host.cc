@@ -74,6 +74,15 @@ std::string HostName() {
   return name.data();
 }
 
+MachineTimes ReadMachineTimes(const std::string& file) {
+  std::ifstream line(file);
+  std::string label;
+  int64_t user = 0, nice = 0, system = 0, idle = 0, io_wait = 0, irq = 0, soft_irq = 0, steal = 0;
+  if (!(line >> label >> user >> nice >> system >> idle >> io_wait >> irq >> soft_irq >> steal)) return {};
+  const Duration tick = Duration(1s) / sysconf(_SC_CLK_TCK);
+  return {.worked = tick * (user + nice + system + irq + soft_irq), .stolen = tick * steal};
+}
+
 uint64_t NamespaceOf(const std::string& kind) {
   struct stat space {};
   stat(("/proc/self/ns/" + kind).c_str(), &space);

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/result.h"
+#include "runtime/machine_times.h"
 
 // What the kernel says of the host and its storage.
 namespace tercet::posix {
@@ -13,6 +14,9 @@ std::string HostName();
 
 // The same for all processes and containers on one kernel until it reboots, and never zero.
 Result<uint64_t> KernelId();
+
+// From a file in the form of /proc/stat. All zero if it can't be read.
+MachineTimes ReadMachineTimes(const std::string& file = "/proc/stat");
 
 // The inode of this process's namespace of a kind, such as "pid". A later namespace may have the same.
 uint64_t NamespaceOf(const std::string& kind);

@@ -10,6 +10,7 @@
 
 #include "base/check.h"
 #include "posix/data_folder.h"
+#include "posix/host.h"
 #include "posix/log_line.h"
 #include "posix/log_sink.h"
 #include "posix/scheduling.h"
@@ -76,6 +77,7 @@ class Impl final : public PosixRuntime {
   Instant Now() override { return BootClock(); }
   Duration WallClock() override { return std::chrono::system_clock::now().time_since_epoch(); }
   Duration LoopCpuTime() override { return posix::ThreadCpuTime(); }
+  MachineTimes MachineCpuTimes() override { return ReadMachineTimes(); }
 
   // The kernel starts the bound at its highest value, and lets it grow back to that if no daemon lowers it. The flag
   // STA_UNSYNC tells less: chrony leaves it set unless the kernel is to write the hardware clock.

@@ -12,6 +12,7 @@
 #include "base/units.h"
 #include "runtime/disk.h"
 #include "runtime/disk_watch.h"
+#include "runtime/machine_times.h"
 #include "runtime/network.h"
 #include "runtime/object_store.h"
 
@@ -47,6 +48,8 @@ class Runtime {
   virtual std::optional<Duration> WallClockBound() { return std::nullopt; }
   // The CPU time that the event loop has used so far.
   virtual Duration LoopCpuTime() = 0;
+  // All zero where the kernel does not tell.
+  virtual MachineTimes MachineCpuTimes() { return {}; }
   virtual uint64_t Random() = 0;
 
   // Runs `task` in this turn of the loop, after the ready input is handled and before output leaves.

@@ -71,6 +71,7 @@ void AppendRow(const StatusInput& status_input, const NodeRow& row, std::string&
   object.Add("file_capacity", worker.stalled ? 0.0 : worker.file_capacity);
   object.Add("loop_delay_us", load.vitals.loop_delay_us);
   object.Add("loop_busy_percent", load.vitals.loop_busy_percent);
+  object.Add("stolen_percent", load.vitals.stolen_percent);
   object.Add("link_delay_us", load.vitals.link_delay_us);
   object.Add("disk_delay_us", std::max(load.vitals.disk_delay_us, load.vitals.disk_wait_us));
   object.Add("shards", worker.shards(info.role == Role::kWrite ? Duty::kOwner : holding).size());
