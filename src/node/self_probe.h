@@ -75,7 +75,7 @@ class SelfProbe {
   StallMeter stall_meter_;
   Readings work_;  // The loop's CPU time in a beat.
   Instant beat_at_ = runtime_.Now();
-  Duration worked_ = runtime_.LoopCpuTime();  // As of then.
+  Duration worked_ = runtime_.LoopCpuTime();   // As of then.
   std::array<uint64_t, 4> stolen_percents_{};  // In each of the last beats.
   MachineTimes machine_times_ = runtime_.MachineCpuTimes();
   size_t beats_ = 0;

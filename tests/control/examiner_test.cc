@@ -16,7 +16,8 @@ Vitals Working(Duration late) { return {.loop_delay_us = static_cast<uint64_t>(l
 
 class Examination : public testing::Test {
  protected:
-  explicit Examination(unsigned write_nodes = 4) : rig({.write = write_nodes, .merge = 2, .backup = 3}) {}
+  explicit Examination(unsigned write_nodes = 4, unsigned per_machine = 1)
+      : rig({.write = write_nodes, .merge = 2, .backup = 3, .write_per_machine = per_machine}) {}
 
   void SetUp() override {
     ASSERT_TRUE(rig.AwaitHealthy());
@@ -219,7 +220,7 @@ TEST_F(Examination, ALinkThatHasLongBeenALittleSlowIsNotCalledALackOfCpu) {
 // Eight owners on virtual machines, with figures like those of journal/weak-machines.md.
 class StolenCores : public Examination {
  protected:
-  StolenCores() : Examination(8) {}
+  explicit StolenCores(unsigned per_machine = 1) : Examination(8 * per_machine, per_machine) {}
 
   // The delays change every second. A weak node's loop is late only while it has shards, unless `always`.
   void Run(int seconds, const std::vector<std::string>& weak, bool always = false) {
@@ -230,7 +231,8 @@ class StolenCores : public Examination {
         VitalsOf(name) = {.loop_delay_us = (late ? 130 : 12) * percent,
                           .link_delay_us = (late ? 320 : 65) * percent,
                           .stall_wait_us = 0,
-                          .loop_busy_percent = busy_percent};
+                          .loop_busy_percent = busy_percent,
+                          .stolen_percent = Contains(stolen, name) ? 45 + percent / 10 : percent / 5};
         rig[name].node->base.load.commit_p99_us = (late ? 3100 : 930) * percent;
       }
       if (!weak.empty() && rig.Owned(weak.front()) > 0) ++seconds_with_shards;
@@ -238,6 +240,7 @@ class StolenCores : public Examination {
   }
 
   uint64_t busy_percent = 65;
+  std::vector<std::string> stolen;  // Their hypervisor says so.
   int second = 0;
   int seconds_with_shards = 0;
 };
@@ -276,6 +279,110 @@ TEST_F(StolenCores, MoveNothingInShortSpellsOrIfThePeersHaveNoRoom) {
   busy_percent = 85;
   Run(60, {"write-5"});
   EXPECT_EQ(rig.proposals(), settled);
+}
+
+// write-9 and write-10 share a machine, as do write-11 and write-12.
+class TwoNodesOnEachMachine : public StolenCores {
+ protected:
+  TwoNodesOnEachMachine() : StolenCores(2) {}
+
+  // The relief of backup-1 changes nothing for clients.
+  void FailTrialOfBackup() {
+    VitalsOf("backup-1").link_delay_us = 250'000;
+    SetCommits(250ms);
+    ASSERT_TRUE(rig.Await([this] { return rig.world.counter("control.relief_futile") == 1; }, 1min));
+  }
+};
+
+TEST_F(TwoNodesOnEachMachine, BothNodesOfAWeakOneLoseShardsAndVotesAtOnceAndCountAsOne) {
+  StartClients();
+  while (cuts() == 0 && second < 60) Run(1, {"write-9", "write-10"}, true);
+  EXPECT_EQ(cuts(), 2);
+  Run(200, {"write-9", "write-10", "write-11", "write-12"}, true);
+  EXPECT_EQ(rig.Naming("write-9") + rig.Naming("write-10"), 0);
+  EXPECT_EQ(cuts(), 2);
+}
+
+TEST_F(TwoNodesOnEachMachine, APromptNodeDoesNotPayForItsSibling) {
+  StartClients();
+  Run(90, {"write-9"}, true);
+  EXPECT_EQ(rig.Owned("write-9"), 0);
+  EXPECT_EQ(cuts(), 1);
+}
+
+TEST_F(TwoNodesOnEachMachine, NodesThatStallTogetherDoNotWaitForEachOthersTrial) {
+  StartClients();
+  VitalsOf("write-9") = VitalsOf("write-10") = {.loop_delay_us = 200'000, .stall_wait_us = 400'000};
+  rig.world.RunFor(5s);
+  EXPECT_EQ(rig.Naming("write-9") + rig.Naming("write-10"), 0);
+}
+
+TEST_F(TwoNodesOnEachMachine, ABackupsFailedTrialHoldsBackOtherBackupsButNoOwner) {
+  StartClients();
+  FailTrialOfBackup();
+  ChangeLeader();
+  VitalsOf("backup-1") = kCalm;
+  rig.world.RunFor(40s);
+  VitalsOf("backup-2").link_delay_us = 250'000;
+  rig.world.RunFor(10s);
+  EXPECT_EQ(rig.StatusOf("backup-2")["relief"], "futile");
+  Run(60, {"write-9", "write-10"});
+  EXPECT_EQ(rig.Owned("write-9") + rig.Owned("write-10"), 0);
+}
+
+TEST_F(TwoNodesOnEachMachine, StolenTimeIsProvenWithoutLoadAndActedOnWithIt) {
+  stolen = {"write-9", "write-10"};
+  Run(30, {});
+  EXPECT_THAT(rig.Status()["troubles"].dump(), HasSubstr("CPU time is stolen"));
+  EXPECT_EQ(rig.proposals(), settled);
+  StartClients();
+  Run(400, {});
+  EXPECT_EQ(rig.Naming("write-9") + rig.Naming("write-10"), 0);
+  EXPECT_EQ(cuts(), 2);
+  stolen = {};
+  Run(70, {});
+  EXPECT_EQ(rig.Owned("write-9") + rig.Owned("write-10"), 8);
+  stolen = {"write-11", "write-12"};
+  Run(20, {});
+  EXPECT_EQ(rig.Naming("write-11") + rig.Naming("write-12"), 0);
+}
+
+TEST_F(TwoNodesOnEachMachine, TimeThatIsStolenFromAllOrInShortSpellsMovesNothing) {
+  StartClients();
+  for (int spell = 0; spell < 5; ++spell) {
+    stolen = {"write-9", "write-10"};
+    Run(10, {});
+    stolen = {};
+    Run(30, {});
+  }
+  for (const auto& [name, seat] : rig.seats()) stolen.push_back(name);
+  Run(60, {});
+  EXPECT_EQ(rig.proposals(), settled);
+}
+
+TEST_F(TwoNodesOnEachMachine, StolenTimeNamesHoldersAndTakesABackupsVotesButNoFiles) {
+  StartClients();
+  const auto files = rig.StatusOf("backup-1")["shards"];
+  stolen = {"backup-1", "merge-1"};
+  Run(60, {});
+  EXPECT_EQ(rig.StatusOf("backup-1")["log_shards"], 0);
+  EXPECT_EQ(rig.StatusOf("backup-1")["shards"], files);
+  EXPECT_EQ(rig.StatusOf("backup-1")["ailment"], "slow-cpu");
+  EXPECT_EQ(rig.StatusOf("merge-1")["ailment"], "slow-cpu");
+  EXPECT_EQ(cuts(), 1);
+}
+
+TEST_F(TwoNodesOnEachMachine, AStarvedNodeThatWasDownForAMomentIsNotBlamedForItsLink) {
+  StartClients();
+  for (int tenth = 0; tenth < 100; ++tenth, rig.world.RunFor(100ms)) {
+    for (const auto& [name, seat] : rig.seats()) rig[name].node->base.load.write_bytes += kMiB;
+    if (tenth == 20) VitalsOf("write-9") = {.loop_delay_us = 10'000, .link_delay_us = 70'000, .stolen_percent = 60};
+    if (tenth == 30) rig.world.Isolate(*rig["write-9"].host);
+    if (tenth == 42) rig.world.HealAll();
+  }
+  ASSERT_GT(rig.world.counter("control.node_down"), 0);
+  EXPECT_EQ(rig.StatusOf("write-9")["ailment"], "slow-cpu");
+  EXPECT_EQ(cuts(), 0);
 }
 
 TEST_F(Examination, OwnersThatWorkHasStoppedAreNotRelievedUnlessTheyStallIdle) {

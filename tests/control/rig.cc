@@ -39,7 +39,9 @@ Rig::Rig(Shape shape) : shape_(shape), world(shape.seed), etcd(world) {
   creator_ = Give(admin_server, std::make_shared<AdminClient>(*operator_, addresses_, kSecret));
   for (const auto& [role, count] :
        {std::pair("write", shape.write), {"merge", shape.merge}, {"backup", shape.backup}}) {
-    for (unsigned i = 1; i <= count; ++i) Add(fmt::format("{}-{}", role, i));
+    const unsigned per_machine = std::string_view(role) == "write" ? shape.write_per_machine : 1;
+    for (unsigned i = 1; i <= count; ++i)
+      Add(fmt::format("{}-{}", role, i), fmt::format("{}-{}", role, (i - 1) / per_machine + 1));
   }
   if (!seats_.empty()) OrderCreation(seats_.size());
 }

@@ -15,8 +15,8 @@
 
 namespace tercet::test {
 
-// Real controllers and fake nodes in the simulator. Nodes are named write-1, merge-1, backup-1 and so on, each on a
-// machine of its own.
+// Real controllers and fake nodes in the simulator. Nodes are named write-1, merge-1, backup-1 and so on, by default
+// each on a machine of its own.
 class Rig {
  public:
   struct Shape {
@@ -28,6 +28,7 @@ class Rig {
     uint64_t backup_copies = 2;
     uint64_t seed = 1;
     unsigned zones = 0;  // The nodes of each role are dealt to them by number.
+    unsigned write_per_machine = 1;
   };
   struct Seat {
     sim::Host* host = nullptr;

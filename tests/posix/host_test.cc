@@ -9,6 +9,16 @@ namespace {
 
 namespace fs = std::filesystem;
 
+TEST(MachineTimes, StolenTimeCountsAgainstWhatTheMachineAskedFor) {
+  TempFolder proc;
+  std::ofstream(proc / "busy") << "cpu  100 10 50 9000 70 5 35 200 40 0\ncpu0 1 1 1 1 1 1 1 1 1 1\n";
+  std::ofstream(proc / "idle") << "cpu  1 0 1 9000 0 0 0 2 0 0\n";
+  EXPECT_EQ(StolenPercent({}, ReadMachineTimes(proc / "busy"), 1s), 50);
+  EXPECT_EQ(StolenPercent({}, ReadMachineTimes(proc / "idle"), 1s), 1);
+  EXPECT_EQ(StolenPercent(ReadMachineTimes(proc / "busy"), ReadMachineTimes(proc / "missing"), 1s), 0);
+  EXPECT_GT(ReadMachineTimes().worked, 0s);
+}
+
 // Folders that look like those of block devices in sysfs.
 class BlockDevices : public testing::Test {
  protected:

@@ -12,7 +12,7 @@
 //     balancer, and so is a late loop among busy ones. That ends only where it stands idle for longer than load makes
 //     it. While work stops the loops of several owners, every probe waits for some loop, so only idle stalls count.
 //  4. The harm has lasted for long enough to outweigh a move: from 10 s at 100 ms down to 2 s.
-//  5. Half of its role is left, no other relief has yet to show that it helps, and none has lately failed to.
+//  5. Half of its role is left, no other machine's relief has yet to show that it helps, and none has lately failed to.
 
 #include <cstdint>
 #include <string>

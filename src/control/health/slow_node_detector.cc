@@ -3,25 +3,15 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
-#include "base/quantity.h"
+#include "control/health/ability.h"
+#include "control/health/file_share.h"
+#include "control/health/weak_machine.h"
 
 namespace tercet::control {
 namespace {
 
-constexpr LoadShare::Pace kDutyPace{.step = 5s, .patience = 10s};
-constexpr LoadShare::Pace kFilePace{.step = 10s, .patience = 1min};
-// Files are dear to move, so they stay this long with a node that is slow or stalled but not behind.
-constexpr Duration kFileGrace = 20s;
-// Files that fit into a packet still cross a link that drops large ones, each time that it is opened again.
-constexpr uint64_t kLeastFileGain = 16 * kKiB;
-constexpr double kBusyWithRoom = 0.6;
-
-// A disk near its limit is full and not full by turns.
-constexpr Duration kFullProbation = 3s;
-constexpr Duration kLongestStallProbation = 1min;
 constexpr Duration kReportLife = 2 * kReportInterval;
 
 // A ping waits for a few turns of the loop that answers it. So where a whole role is busy, a round trip of this many
@@ -31,8 +21,6 @@ constexpr int kRoundTripPerLoopDelay = 4;
 constexpr int kVotesPerCommit = 3;
 // A link on trial fails above this, since its pings carry the traffic of less time.
 constexpr Duration kLateRoundTrip = 10ms;
-// Replays, copies of logs and listings of tags follow a gain of shards.
-constexpr Duration kWorkingIn = 30s;
 // An overload stops the loops of this part of the owners, and never of just one.
 constexpr size_t kOwnersForEachSwamped = 4;
 // Figures swing, and a stalling node serves in bursts, so a spell of slowness, harm or traffic outlasts such a gap.
@@ -46,8 +34,6 @@ constexpr Duration kProbesLag = 4 * kReportInterval;
 constexpr Duration kLoneStandsOutFor = 15s;
 // No probe shows whether a node without votes would still trail, unless one has found the cause.
 constexpr Duration kTrailingProbation = 45s;
-// Nor do they all report the end of a common spell at once, so what was usual is forgotten slowly.
-constexpr Duration kUsualHalfLife = 1s;
 // Loads far below these slow nobody, however unequal.
 constexpr double kTriflingRequests = 2000;
 constexpr double kTriflingBytes = 4.0 * kMiB;
@@ -65,54 +51,25 @@ constexpr Duration kReturnTrial = kOutageEcho + kStandsOutFor + kReportInterval;
 constexpr double kLeastReturnTrialRate = 128.0 * kKiB;
 constexpr double kMostReturnTrialRate = 8.0 * kMiB;
 
-// The lower one, so that of two nodes the better is the norm.
-template <class T>
-T Median(std::vector<T> values) {
-  if (values.empty()) return {};
-  const auto middle = values.begin() + (std::ssize(values) - 1) / 2;
-  std::ranges::nth_element(values, middle);
-  return *middle;
-}
-
-void UpdateUsual(Duration& usual, Duration median, Duration elapsed) {
-  const double kept = std::exp2(-Seconds(elapsed) / Seconds(kUsualHalfLife));
-  usual = std::max(median, std::chrono::duration_cast<Duration>(usual * kept));
-}
-
-Duration FromMicroseconds(uint64_t us) { return std::chrono::microseconds(std::min<uint64_t>(us, 24h / 1us)); }
-
-double RequestsOf(const Node& node) { return node.writes.rate() + node.reads.rate(); }
-double BytesOf(const Node& node) {
-  return node.write_bytes.rate() + node.hand_off_bytes.rate() + node.copied_bytes.rate();
-}
-
-bool Behind(const Symptoms& symptoms) {
-  return symptoms.Has(Symptom::kHoldingHandOffs) || symptoms.Has(Symptom::kStaleBackup);
-}
-
-bool HasRoomForFiles(const Node& node, const Diagnosis& diagnosis) {
-  return !node.record.draining && !diagnosis.disabled() && !Behind(diagnosis.symptoms) &&
-         !node.report.deep.refusing_hand_offs && node.report.deep.merge_busy < kBusyWithRoom;
-}
-
-bool LacksMostFiles(const Node& node) { return node.report.deep.missing_bytes > node.report.deep.deep_bytes; }
-
-void Blame(Diagnosis& diagnosis, HealthFault health_fault, std::string evidence = "") {
-  diagnosis.health_fault = health_fault;
-  diagnosis.evidence = std::move(evidence);
-  diagnosis.recovering = false;
+// The sum that a ReliefTrial goes by. It leaves out the owners of other machines whose waits the relief can't have
+// caused: they were slow before it, or their time is stolen.
+Duration Harm(const std::vector<Patient>& owners, MachineId machine, Instant relieved_at) {
+  Duration harm{};
+  for (const Patient& owner : owners) {
+    const bool unrelated = owner.starved || (owner.chart->slow_since && owner.chart->usual_at < relieved_at);
+    if (Harms(owner.wait) && (owner.machine() == machine || !unrelated)) harm += owner.wait;
+  }
+  return harm;
 }
 
 }  // namespace
-
-SlowNodeDetector::Chart::Chart() : duties(kDutyPace), files(kFilePace) {}
 
 SlowNodeDetector::SlowNodeDetector(Runtime& runtime, const Roster& roster, const Detector& detector,
                                    const ClusterModel& model)
     : runtime_(runtime), roster_(roster), detector_(detector), model_(model), ticked_at_(runtime.Now()) {
   for (Norm& norm : norms_) norm.files_tight_at = ticked_at_;
   for (const auto& [id, node] : roster.nodes()) {
-    trial_.Resume(id, node.record.ration.trial, ticked_at_);
+    trials_.Of(node.info().role).Resume(node.info().process, node.record.ration.trial, ticked_at_);
     // The last leader may have just given it shards.
     Chart& chart = ChartOf(node);
     chart.gaining_since = ticked_at_;
@@ -123,8 +80,9 @@ SlowNodeDetector::SlowNodeDetector(Runtime& runtime, const Roster& roster, const
 Ration SlowNodeDetector::RationOf(NodeId node) const {
   const Chart& chart = charts_.at(node);
   const bool full = chart.duties.full() && chart.files.full();
+  const ReliefTrial& trial = trials_.Of(roster_.Find(node)->info().role);
   return {full ? HealthFault::kNone : chart.diagnosis.health_fault, chart.duties.Keep(), chart.files.Keep(),
-          trial_.node() == node ? trial_.Keep() : KeptTrial()};
+          trial.node() == node ? trial.Keep() : KeptTrial()};
 }
 
 const Diagnosis& SlowNodeDetector::Of(NodeId node) const {
@@ -134,7 +92,7 @@ const Diagnosis& SlowNodeDetector::Of(NodeId node) const {
 }
 
 // A restart is how an operator applies most cures, so it wipes the chart.
-SlowNodeDetector::Chart& SlowNodeDetector::ChartOf(const Node& node) {
+Chart& SlowNodeDetector::ChartOf(const Node& node) {
   const Process& process = node.info().process;
   Chart& chart = charts_[node.id()];
   if (chart.process != process) {
@@ -181,12 +139,12 @@ uint64_t SlowNodeDetector::LinkDelayOf(const Node& node, const Chart& chart) con
 }
 
 // A request crosses the link, waits to be read, and waits for its commit. Only then does the node time it.
-SlowNodeDetector::Patient SlowNodeDetector::Admit(const Node& node) {
+Patient SlowNodeDetector::Admit(const Node& node) {
   const Instant now = runtime_.Now();
   Chart& chart = ChartOf(node);
   Vitals vitals = node.report.load.vitals;
   vitals.link_delay_us = LinkDelayOf(node, chart);
-  Patient patient{&node, &chart, DelaysOf(vitals)};
+  Patient patient{&node, &chart, chart.diagnosis.current(), DelaysOf(vitals)};
   const Role role = node.info().role;
   // What a holder answers to owners is not counted, since they go around one that is named.
   const bool asked = RequestsOf(node) > 0 || node.refused_writes.rate() > 0 || detector_.Choked(node.id());
@@ -274,119 +232,100 @@ void SlowNodeDetector::Tick() {
   }
   laid_out_ = laid_out;
   NoteOverload();
-  UpdateUsual(usual_disk_wait_, Median(std::move(disk_waits)), elapsed);
+  UpdateUsual(usual_disk_wait_, std::move(disk_waits), elapsed);
 
-  Survey(all, elapsed, norm_of_all_);
+  Survey(all, elapsed, ticked_at_, norm_of_all_);
   surge_ = {};
   for (size_t role = 0; role < by_role.size(); ++role) {
-    Survey(by_role[role], elapsed, norms_[role]);
+    Survey(by_role[role], elapsed, ticked_at_, norms_[role]);
     if (norms_[role].nodes > 1) surge_ = std::max(surge_, norms_[role].delays.loop);
+    for (Patient& patient : by_role[role]) patient.starved = Starved(patient, PeersOf(patient));
   }
   const std::vector<Patient>& owners = by_role[static_cast<size_t>(Role::kWrite)];
-  if (trial_.Note(owner_unheard ? Duration::max() : Harm(owners, trial_.node(), trial_.began()), elapsed, ticked_at_)) {
-    runtime_.Count("control.relief_futile");
-    runtime_.Log(Severity::kWarning,
-                 fmt::format("relieving {} did not help clients, so slow nodes keep their duties for a while",
-                             roster_.NameOf(trial_.node())));
-  }
+  for (const Role role : {Role::kWrite, Role::kBackup}) NoteTrial(role, owners, owner_unheard, elapsed);
   for (size_t role = 0; role < by_role.size(); ++role) {
-    for (const Patient& patient : by_role[role]) {
-      Diagnosis& diagnosis = patient.chart->diagnosis;
-      const HealthFault before = diagnosis.current();
-      diagnosis.symptoms.Note(patient.node->report, elapsed);
-      diagnosis.recovering = true;
-      diagnosis.relief = Relief::kSound;
-      CheckAbility(patient);
-      if (!diagnosis.disabled()) RationDuties(patient, norms_[role], owners, elapsed);
-      if (patient.node->info().role != Role::kWrite) RationFiles(patient, norms_[role]);
-      Conclude(patient, norms_[role], before);
-      patient.chart->examined_at = ticked_at_;
-    }
+    BenchWeakMachine(by_role[role], norms_[role], owners);
+    for (const Patient& patient : by_role[role]) Examine(patient, norms_[role], owners, elapsed);
   }
 }
 
-void SlowNodeDetector::Survey(const std::vector<Patient>& patients, Duration elapsed, Norm& norm) {
-  // A node that has been relieved is prompt because it is idle.
-  std::vector<const Patient*> working;
-  bool room = false;
-  bool copying = false;
-  norm.nodes = norm.relieved = norm.sound = norm.trailing = 0;
-  for (const Patient& patient : patients) {
-    const Node* node = patient.node;
-    const Chart* chart = patient.chart;
-    room = room || (!chart->slow_since && HasRoomForFiles(*node, chart->diagnosis));
-    copying = copying || node->copied_bytes.rate() > 0;
-    if (chart->diagnosis.disabled() || node->record.draining) continue;
-    ++norm.nodes;
-    if (!chart->duties.full()) ++norm.relieved;
-    if (chart->diagnosis.health_fault == HealthFault::kTrailingLog && !chart->duties.full()) ++norm.trailing;
-    if (chart->duties.share() < 0.5) continue;
-    working.push_back(&patient);
-    if (!chart->slow_since && runtime_.Now() >= chart->trailing_until) ++norm.sound;
+void SlowNodeDetector::Examine(const Patient& patient, Norm& norm, const std::vector<Patient>& owners,
+                               Duration elapsed) {
+  const NodeId id = patient.node->id();
+  Diagnosis& diagnosis = patient.chart->diagnosis;
+  diagnosis.symptoms.Note(patient.node->report, elapsed);
+  diagnosis.recovering = patient.chart->duties.changed_at() < ticked_at_;
+  diagnosis.relief = Relief::kSound;
+  CheckAbility(patient, usual_disk_wait_, detector_.Choked(id), ticked_at_);
+  if (!diagnosis.disabled()) RationDuties(patient, norm, owners, elapsed);
+  if (patient.role() != Role::kWrite) {
+    const Detector::Finding& finding = detector_.Of(id);
+    RationFiles(patient, norm,
+                {.newly_back = NewlyBack(id),
+                 .cut_off = InOutage(id) || !finding.unreachable.empty(),
+                 .outages = finding.outages,
+                 .withholders = withholders_,
+                 .overload = overload_,
+                 .restraint = trials_.RestraintOn(patient.role())},
+                ticked_at_);
   }
-  if (!room || copying) norm.files_tight_at = runtime_.Now();
-
-  const auto median = [&working](const auto& figure) {
-    std::vector<decltype(figure(Patient()))> values;
-    values.reserve(working.size());
-    for (const Patient* patient : working) values.push_back(figure(*patient));
-    return Median(std::move(values));
-  };
-  norm.requests = median([](const Patient& patient) { return RequestsOf(*patient.node); });
-  norm.bytes = median([](const Patient& patient) { return BytesOf(*patient.node); });
-  norm.client_bytes = median([](const Patient& patient) { return patient.node->client_bytes.rate(); });
-  norm.busy = median([](const Patient& patient) {
-    return static_cast<double>(patient.node->report.load.vitals.loop_busy_percent) / 100;
-  });
-  UpdateUsual(norm.wait, median([](const Patient& patient) { return patient.wait; }), elapsed);
-  for (const auto kind : {&Delays::loop, &Delays::link, &Delays::disk})
-    UpdateUsual(norm.delays.*kind, median([kind](const Patient& patient) { return patient.delays.*kind; }), elapsed);
+  Conclude(patient, norm);
+  patient.chart->examined_at = ticked_at_;
 }
 
-void SlowNodeDetector::CheckAbility(const Patient& patient) {
-  const Instant now = runtime_.Now();
-  const Node& node = *patient.node;
-  Chart& chart = *patient.chart;
-  Diagnosis& diagnosis = chart.diagnosis;
-  const Vitals& vitals = node.report.load.vitals;
-  const Duration wait = FromMicroseconds(vitals.disk_wait_us);
-  const bool hung = DiskHealthFault(vitals) == HealthFault::kHungDisk && StandsOut(wait, usual_disk_wait_, {});
-
-  if (node.report.load.disk_full) chart.full_until = now + kFullProbation;
-  if (hung || !vitals.disk_error.empty()) {
-    chart.duties.Cut(now, true);
-    chart.relieved = false;
-    chart.stalled_until = now + std::min(chart.duties.patience() / 4, kLongestStallProbation);
-    hung ? Blame(diagnosis, HealthFault::kHungDisk,
-                 fmt::format("a call to its disk has waited for {}", FormatDuration(wait)))
-         : Blame(diagnosis, HealthFault::kFailingDisk, vitals.disk_error);
-  } else if (!node.record.address_fault.empty()) {
-    // A dial also times out on a link that is flooded, as a thin one is by its trial.
-    const bool flooded = diagnosis.trial_bytes_per_second > 0 || detector_.Choked(node.id()) ||
-                         FromMicroseconds(vitals.link_delay_us) >= kReportInterval;
-    Blame(diagnosis,
-          flooded && diagnosis.health_fault == HealthFault::kSlowLink ? HealthFault::kSlowLink
-                                                                      : HealthFault::kWrongAddress,
-          node.record.address_fault);
-  } else if (now < chart.full_until && now >= chart.stalled_until) {
-    Blame(diagnosis, HealthFault::kFullDisk);
-  }
-  const uint64_t room = node.report.deep.room_bytes;
-  if (std::max(room, diagnosis.room_bytes) - std::min(room, diagnosis.room_bytes) > diagnosis.room_bytes / 10) {
-    diagnosis.room_bytes = room;
-  }
-  diagnosis.disk_full = now < chart.full_until;
-  diagnosis.stalled = now < chart.stalled_until || !node.record.address_fault.empty();
-  chart.stalled_since = diagnosis.stalled ? chart.stalled_since.value_or(now) : std::optional<Instant>();
+const Norm& SlowNodeDetector::PeersOf(const Patient& patient) const {
+  const Norm& norm = norms_[static_cast<size_t>(patient.role())];
+  return norm.nodes <= 1 && !patient.node->record.draining ? norm_of_all_ : norm;
 }
 
-Duration SlowNodeDetector::Harm(const std::vector<Patient>& owners, NodeId node, Instant relieved_at) const {
-  Duration harm{};
-  for (const Patient& owner : owners) {
-    const bool slow_before = owner.chart->slow_since && owner.chart->usual_at < relieved_at;
-    if (Harms(owner.wait) && (owner.node->id() == node || !slow_before)) harm += owner.wait;
+void SlowNodeDetector::NoteTrial(Role role, const std::vector<Patient>& owners, bool owner_unheard, Duration elapsed) {
+  ReliefTrial& trial = trials_.Of(role);
+  const Duration harm = owner_unheard ? Duration::max() : Harm(owners, trial.machine(), trial.began());
+  if (!trial.Note(harm, elapsed, ticked_at_)) return;
+  runtime_.Count("control.relief_futile");
+  runtime_.Log(Severity::kWarning,
+               fmt::format("relieving {} did not help clients, so slow {} keep their duties for a while",
+                           roster_.NameOf(trial.node()), role == Role::kWrite ? "nodes" : "backups"));
+}
+
+void SlowNodeDetector::BeginTrial(const Patient& patient, Duration its_part, const std::vector<Patient>& owners) {
+  if (trials_.RestraintOn(patient.role()) != Restraint::kNone) return;
+  trials_.Of(patient.role())
+      .Begin(patient.node->info().process, Harm(owners, patient.machine(), ticked_at_), its_part, ticked_at_);
+}
+
+// A trial is of a machine, so it holds back no node there that was slow before it began.
+Restraint SlowNodeDetector::RestraintOn(const Patient& patient) const {
+  const ReliefTrial& trial = trials_.Of(patient.role());
+  const Chart& chart = *patient.chart;
+  if (trial.restraint() == Restraint::kOnTrial && trial.machine() == patient.machine()) {
+    // If half of its own share has not helped by now, load is not the cause.
+    const bool free = trial.node() == patient.node->id() ? ticked_at_ - chart.duties.changed_at() >= kDutyPace.step
+                                                         : patient.starved || chart.usual_at < trial.began();
+    if (free) return Restraint::kNone;
   }
-  return harm;
+  return trials_.RestraintOn(patient.role());
+}
+
+void SlowNodeDetector::BenchWeakMachine(const std::vector<Patient>& patients, const Norm& norm,
+                                        const std::vector<Patient>& owners) {
+  if (overload_ || norms_[static_cast<size_t>(Role::kWrite)].requests == 0) return;
+  const std::vector<const Patient*> weak = FindWeakMachine(
+      patients, norm, [this](const Patient& patient) { return RestraintOn(patient); }, ticked_at_);
+  // Stolen time shows without load, so it needs neither a trial nor a blind wait to find out whether it is still there.
+  const bool stolen =
+      std::ranges::any_of(weak, [&norm](const Patient* each) { return StolenTimeExplains(*each, norm); });
+  Duration wait{};
+  for (const Patient* patient : weak) {
+    Chart& chart = *patient->chart;
+    stolen ? chart.duties.Cut(ticked_at_, true) : chart.duties.Bench(ticked_at_);
+    chart.weakness.NoteRelief();
+    chart.relieved = true;
+    BlameWeakness(*patient, norm);
+    runtime_.Count("control.relieved");
+    wait += patient->wait;
+  }
+  if (!weak.empty() && !stolen) BeginTrial(*weak.front(), wait, owners);
 }
 
 // A commit waits for the faster of two members, so one that is slow mostly delays nobody.
@@ -401,12 +340,12 @@ Duration SlowNodeDetector::WaitForVotes(const Node& node, Duration delay) const 
   return std::min(commit, delay);
 }
 
-Slowness SlowNodeDetector::SlownessOf(const Patient& patient, const Norm& norm) {
+Slowness SlowNodeDetector::SlownessOf(const Patient& patient) {
   const Instant now = runtime_.Now();
   const Node& node = *patient.node;
   Chart& chart = *patient.chart;
-  const bool lone = norm.nodes <= 1 && !node.record.draining;
-  const Delays& usual = lone ? norm_of_all_.delays : norm.delays;
+  const bool lone = &PeersOf(patient) == &norm_of_all_;
+  const Delays& usual = PeersOf(patient).delays;
   Delays own = patient.delays;
   // The only backup may be far away by design.
   if (own.link < kRoundTripPerLoopDelay * surge_ || (lone && node.info().role == Role::kBackup)) own.link = {};
@@ -426,13 +365,13 @@ ReliefFacts SlowNodeDetector::FactsOf(const Patient& patient, const Norm& norm, 
   const Instant now = runtime_.Now();
   const Node& node = *patient.node;
   Chart& chart = *patient.chart;
-  ReliefFacts facts{.slowness = SlownessOf(patient, norm),
+  ReliefFacts facts{.slowness = SlownessOf(patient),
                     .wait = node.info().role == Role::kWrite ? patient.wait : Duration(),
                     .usual_wait = norm.wait,
                     .peers_busy = norm.busy,
                     .overload = overload_,
                     .relieved = !chart.duties.full(),
-                    .restraint = trial_.restraint()};
+                    .restraint = RestraintOn(patient)};
   if (facts.slowness && !Harms(facts.wait, facts.usual_wait)) {
     if (const Duration wait = WaitForVotes(node, facts.slowness.delay); Harms(wait)) {
       facts.wait = wait;
@@ -460,41 +399,13 @@ ReliefFacts SlowNodeDetector::FactsOf(const Patient& patient, const Norm& norm, 
   const Instant turned_slow = chart.slow_since.value_or(chart.usual_at);
   facts.gained = now < chart.gaining_until && chart.gaining_since <= turned_slow && !relapse;
 
-  const bool counted = !chart.slow_since && now >= chart.trailing_until && chart.duties.share() >= 0.5;
-  facts.spared = norm.sound - std::min<size_t>(norm.sound, counted ? 1 : 0) >= std::max<size_t>(norm.nodes / 2, 1);
-  // If half of its share has not helped by now, load is not the cause.
-  if (trial_.node() == node.id() && trial_.restraint() == Restraint::kOnTrial &&
-      now - chart.duties.changed_at() >= kDutyPace.step)
-    facts.restraint = Restraint::kNone;
+  facts.spared =
+      norm.sound - std::min<size_t>(norm.sound, patient.sound(now) ? 1 : 0) >= std::max<size_t>(norm.nodes / 2, 1);
   return facts;
 }
 
-bool SlowNodeDetector::IsTooWeak(const Patient& patient, const Norm& norm, const ReliefFacts& facts, Duration elapsed) {
-  const Instant now = runtime_.Now();
-  Chart& chart = *patient.chart;
-  if (patient.node->info().role != Role::kWrite || norm.nodes < 2 || overload_) return false;
-  if (WeakMachine::Lags(patient.delays, norm.delays)) {
-    // A far node always lags, so that holds its share back only if it has been seen to drag.
-    if (chart.duties.benched(now)) {
-      chart.lagging_until = now + kWorkingIn;
-    } else if (WeakMachine::CauseOf(patient.delays) == HealthFault::kSlowCpu) {
-      chart.lagging_until = now + kDutyPace.step;
-    }
-  }
-  if (patient.wait == Duration() || chart.duties.share() == 0) return false;
-  const bool excused =
-      facts.load > kFairLoad || (now < chart.gaining_until && !facts.relieved && !chart.duties.benched(now));
-  const bool drags = !excused && WeakMachine::Drags(patient.delays, norm.delays, patient.wait, norm.wait);
-  chart.weakness.Note(drags, elapsed);
-  const bool allowed = facts.restraint == Restraint::kNone ||
-                       (facts.restraint == Restraint::kQuiet && (facts.relieved || chart.duties.benched(now)));
-  return drags && chart.weakness.proven() && allowed && facts.spared &&
-         WeakMachine::CanBeSpared(norm.nodes - 1, norm.relieved - std::min<size_t>(norm.relieved, facts.relieved),
-                                  norm.busy);
-}
-
 // Other nodes go around one that is named, so the name of a noisy machine must not come and go with each reading.
-void SlowNodeDetector::Name(Chart& chart, const Slowness& slowness) {
+void SlowNodeDetector::Name(Chart& chart, HealthFault cause, std::string evidence) {
   const Instant now = runtime_.Now();
   if (!chart.slow_since) {
     const bool again = chart.name_lasts > Duration() && now - chart.named_until < kLongestName;
@@ -503,12 +414,12 @@ void SlowNodeDetector::Name(Chart& chart, const Slowness& slowness) {
   }
   chart.named_until = now + chart.name_lasts;
   chart.probation_until = now;
-  if (slowness.cause == HealthFault::kSlowCpu) chart.late_loop_until = chart.named_until;
-  if (slowness.cause == HealthFault::kSlowLink && now < chart.late_loop_until &&
+  if (cause == HealthFault::kSlowCpu) chart.late_loop_until = chart.named_until;
+  if (cause == HealthFault::kSlowLink && now < chart.late_loop_until &&
       chart.diagnosis.health_fault == HealthFault::kSlowCpu) {
     chart.diagnosis.recovering = false;
   } else {
-    Blame(chart.diagnosis, slowness.cause, Describe(slowness));
+    Blame(chart.diagnosis, cause, std::move(evidence));
   }
 }
 
@@ -518,7 +429,8 @@ bool SlowNodeDetector::TakeVotesOfTrailer(const Patient& patient, Norm& norm, bo
   const Instant now = runtime_.Now();
   Chart& chart = *patient.chart;
   if (patient.node->info().role != Role::kBackup || now >= chart.trailing_until || !spared) return false;
-  if (chart.duties.full() && (norm.trailing > 0 || overload_ || trial_.restraint() != Restraint::kNone)) return false;
+  if (chart.duties.full() && (norm.trailing > 0 || overload_ || trials_.RestraintOn(Role::kBackup) != Restraint::kNone))
+    return false;
   ++norm.trailing;
   chart.duties.Cut(now, true);
   return true;
@@ -531,7 +443,8 @@ void SlowNodeDetector::RationDuties(const Patient& patient, Norm& norm, const st
   Chart& chart = *patient.chart;
   Diagnosis& diagnosis = chart.diagnosis;
   const ReliefFacts facts = FactsOf(patient, norm, elapsed);
-  const HealthFault cause = facts.slowness.cause;
+  // Stolen time delays every probe.
+  const HealthFault cause = patient.starved ? HealthFault::kSlowCpu : facts.slowness.cause;
   diagnosis.relief = JudgeRelief(facts);
   diagnosis.wait = facts.wait;
 
@@ -543,12 +456,12 @@ void SlowNodeDetector::RationDuties(const Patient& patient, Norm& norm, const st
   // So has one whose late loop passed for a crash. It harms nobody now, but would as soon as it got a shard back.
   const bool would_harm = node.info().role == Role::kWrite && chart.shards == 0 && cause == HealthFault::kSlowCpu &&
                           diagnosis.relief == Relief::kNoHarm && Harms(facts.slowness.delay, facts.usual_wait);
-  const bool weak = IsTooWeak(patient, norm, facts, elapsed);
+  if (!overload_) NoteWeakness(patient, norm, facts.load, elapsed, now);
   if ((bad_return || would_harm) && facts.spared) {
     chart.duties.Cut(now, true);
-  } else if (weak || diagnosis.relief >= Relief::kHalf) {
+  } else if (diagnosis.relief >= Relief::kHalf) {
     const bool halved = !chart.duties.full() && chart.slow_since && *chart.slow_since <= chart.duties.changed_at();
-    if (weak || chart.duties.benched(now)) {
+    if (chart.duties.benched(now)) {
       chart.duties.Bench(now);
       chart.weakness.NoteRelief();
     } else {
@@ -556,25 +469,20 @@ void SlowNodeDetector::RationDuties(const Patient& patient, Norm& norm, const st
     }
     if (chart.duties.share() < share) {
       runtime_.Count("control.relieved");
-      if (trial_.restraint() == Restraint::kNone)
-        trial_.Begin(node.id(), Harm(owners, node.id(), now), facts.wait, now);
+      BeginTrial(patient, facts.wait, owners);
     }
   }
   if (chart.duties.share() < share) chart.relieved = true;
-  if (share == 1 && !chart.duties.full()) ++norm.relieved;
-  if (weak) {
-    Blame(diagnosis, WeakMachine::CauseOf(patient.delays),
-          fmt::format("its loop and its link have long been late, by {} against {} for its peers",
-                      FormatDuration(WeakMachine::LagOf(patient.delays)),
-                      FormatDuration(WeakMachine::LagOf(norm.delays))));
-  }
-  if ((facts.slowness || chart.duties.benched(now)) && chart.duties.share() == 0) diagnosis.relief = Relief::kAll;
+  if ((facts.slowness || patient.starved || chart.duties.benched(now)) && chart.duties.share() == 0)
+    diagnosis.relief = Relief::kAll;
   const bool trails = TakeVotesOfTrailer(patient, norm, facts.spared);
 
   // A loop that is late with work is no health fault.
-  if (facts.slowness && ((cause != HealthFault::kSlowCpu && !overload_) || diagnosis.relief != Relief::kBusy)) {
+  const bool slow =
+      facts.slowness && ((cause != HealthFault::kSlowCpu && !overload_) || diagnosis.relief != Relief::kBusy);
+  if (slow || (patient.starved && (chart.weakness.proven() || !chart.duties.full()))) {
     if (!chart.slow_since && norm.sound > 0) --norm.sound;
-    Name(chart, facts.slowness);
+    Name(chart, cause, patient.starved ? DescribeStolenTime(patient, PeersOf(patient)) : Describe(facts.slowness));
   } else if (trails) {
     chart.probation_until = now + kTrailingProbation;
     Blame(diagnosis, HealthFault::kTrailingLog);
@@ -597,63 +505,7 @@ bool SlowNodeDetector::MayWithholdFiles(const Node& node) const {
   return lacks || InOutage(node.id()) || Of(node.id()).health_fault != HealthFault::kNone;
 }
 
-// As behind a link that drops large packets, which no probe shows. Only a backup that lacks more than it has is judged,
-// so a wrong verdict at most doubles the copying that was due.
-bool SlowNodeDetector::GetsNoFiles(const Patient& patient) {
-  const Node& node = *patient.node;
-  Chart& chart = *patient.chart;
-  // A large file counts as it is copied, and a new one once it is held.
-  const uint64_t got = node.report.deep.deep_bytes + node.report.deep.copied_bytes;
-  chart.fed_bytes = std::min(chart.fed_bytes, got);
-  const bool gains = got - chart.fed_bytes >= kLeastFileGain;
-  const bool excused = withholders_ > 1 || chart.diagnosis.disabled() || node.info().role != Role::kBackup;
-  if (gains || excused || !LacksMostFiles(node)) {
-    chart.fed_at = runtime_.Now();
-    chart.fed_bytes = got;
-  }
-  return runtime_.Now() - chart.fed_at > kFileGrace;
-}
-
-void SlowNodeDetector::RationFiles(const Patient& patient, const Norm& norm) {
-  const Instant now = runtime_.Now();
-  Chart& chart = *patient.chart;
-  Diagnosis& diagnosis = chart.diagnosis;
-  const bool merges = patient.node->info().role == Role::kMerge;
-  const bool behind = Behind(diagnosis.symptoms);
-  const bool lags = Shows(patient.node->report, Symptom::kStaleBackup);
-  if (lags) {
-    chart.backlog.Note(now, patient.node->report.load.backup_backlog);
-  } else if (!behind) {
-    chart.backlog = {};
-  }
-  // Moving files would be more work than what is left, and they would only come back.
-  const bool catching_up = !merges && behind && (!lags || !chart.backlog.stuck() || NewlyBack(patient.node->id()));
-  // Only its files draw readers to a backup. A distant one that keeps up is a good one.
-  const bool weak = chart.slow_since && now - *chart.slow_since > kFileGrace && Harms(patient.wait, norm.wait) &&
-                    diagnosis.health_fault == HealthFault::kSlowCpu && trial_.restraint() == Restraint::kNone;
-  // Its link has cost it every file, and copying them back at once is what would break the link again.
-  const Detector::Finding& finding = detector_.Of(patient.node->id());
-  const bool cut_off = InOutage(patient.node->id()) || !finding.unreachable.empty();
-  const bool flaps = !merges && diagnosis.health_fault == HealthFault::kSlowLink && finding.outages > 1 &&
-                     patient.node->report.shards_kept == 0 && cut_off;
-  if (GetsNoFiles(patient)) {
-    chart.files.Cut(now, true);
-    if (diagnosis.recovering) Blame(diagnosis, HealthFault::kSlowLink, "none of the files that it lacks get through");
-  } else if (flaps || (chart.stalled_since && now - *chart.stalled_since > kFileGrace)) {
-    chart.files.Cut(now, true);
-  } else if (!behind && !weak) {
-    const bool link_broken = cut_off && diagnosis.health_fault == HealthFault::kSlowLink;
-    link_broken ? chart.files.Hold(now) : chart.files.Climb(now);
-  } else if (catching_up || overload_ || now - norm.files_tight_at < kFilePace.step) {
-    // The last moves must have had time to tell. A newcomer has room only until its share reaches it.
-    chart.files.Hold(now);
-  } else {
-    chart.files.Cut(now, false);
-    if (diagnosis.recovering) Blame(diagnosis, merges ? HealthFault::kSlowMerges : HealthFault::kTrailingLog);
-  }
-}
-
-void SlowNodeDetector::Conclude(const Patient& patient, const Norm& norm, HealthFault before) {
+void SlowNodeDetector::Conclude(const Patient& patient, const Norm& norm) {
   const Chart& chart = *patient.chart;
   Diagnosis& diagnosis = patient.chart->diagnosis;
   const double capacity = std::exchange(diagnosis.capacity, chart.duties.share());
@@ -671,16 +523,11 @@ void SlowNodeDetector::Conclude(const Patient& patient, const Norm& norm, Health
   double rate = kLinkBytesPerByte * norm.bytes;
   if (!on_trial) rate = Unproven(*patient.node) ? std::min(rate, kMostReturnTrialRate) : 0;
   diagnosis.trial_bytes_per_second = static_cast<uint64_t>(rate);
-  diagnosis.news = diagnosis.current() != before;
+  diagnosis.news = diagnosis.current() != patient.before;
   if (!diagnosis.news) return;
   if (diagnosis.current() == HealthFault::kNone) return runtime_.Log(Severity::kInfo, name + " is well again");
   runtime_.Count(fmt::format("control.ailment.{}", TextOf(diagnosis.health_fault).name));
   runtime_.Log(Severity::kWarning, fmt::format("{} is unwell: {}", name, Describe(diagnosis)));
-}
-
-std::string Describe(const Diagnosis& diagnosis) {
-  const std::string_view cause = TextOf(diagnosis.health_fault).cause;
-  return diagnosis.evidence.empty() ? std::string(cause) : fmt::format("{} ({})", cause, diagnosis.evidence);
 }
 
 }  // namespace tercet::control
