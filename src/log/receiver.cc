@@ -26,7 +26,7 @@ void Receiver::OnRecords(const Process& from, const LogFrame& frame) {
     const LogProgress& track = context_.tracks[shard];
     if (step == 0) return PrefetchBytes(&track, offsetof(LogProgress, lead));
     if (step <= 2 && track.votes()) context_.store.Prefetch(shard, step - 1);
-    track.PrefetchConsumer(step - 1);
+    track.PrefetchConsumer(step - 1, arrival.record);
   };
   context_.store.wal().AtPaceOf(from.node, frame.pace(), [&] {
     InStages(std::span(arrivals_), 1 + LogProgress::kConsumerSteps, fetch,

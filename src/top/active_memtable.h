@@ -14,16 +14,23 @@ namespace tercet {
 // are therefore copied straight into the window, and the memtable hears of them only when it is next used.
 class ActiveMemtable {
  public:
-  // Fails if the window is closed or too small, or the batch is large.
+  // Not if the window is closed or too small, or the batch is large.
+  bool Fits(size_t bytes) const { return bytes <= room_ && bytes < Memtable::kLeastIndexedAtOnce; }
   bool TryAppend(std::string_view batch) {
-    if (batch.size() > room_ || batch.size() >= Memtable::kLeastIndexedAtOnce) return false;
+    if (!Fits(batch.size())) return false;
     std::memcpy(next_, batch.data(), batch.size());
     next_ += batch.size();
     room_ -= batch.size();
     untold_ += batch.size();
     return true;
   }
-  void PrefetchWindow() const { PrefetchBytes(next_, room_ > 0 ? 4 * kCacheLineBytes : 0); }
+  void PrefetchWindow(size_t bytes) const {
+    PrefetchBytes(next_, std::min<size_t>({bytes, room_, kMostPrefetchedBytes}));
+  }
+  // For a batch that does not fit. It goes one pointer further with each step from 0.
+  void PrefetchMemtable(int step) const {
+    step == 0 ? PrefetchBytes(memtable_.get(), sizeof(Memtable)) : memtable_->PrefetchForAppend(step - 1);
+  }
 
   // Requires: it is closed.
   void OpenWindow() {
@@ -50,6 +57,8 @@ class ActiveMemtable {
   }
 
  private:
+  static constexpr size_t kMostPrefetchedBytes = 4 * kKiB;
+
   char* next_ = nullptr;
   uint32_t room_ = 0;
   mutable uint32_t untold_ = 0;

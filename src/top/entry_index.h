@@ -28,6 +28,12 @@ class EntryIndex {
   std::optional<Entry> Find(std::string_view key, uint64_t hash) const;
   // Where the entry that Find would give most likely lies. Null if there is surely none.
   const char* Likely(uint64_t hash) const;
+  // Brings the place of the next items towards the processor, one pointer further with each step from 0.
+  void PrefetchEnd(int step) const {
+    if (pages_.empty()) return;
+    step == 0 ? PrefetchLine(&pages_.back())
+              : PrefetchBytes(pages_.back().data() + pages_.back().size(), 3 * kCacheLineBytes);
+  }
   void Prefetch(uint64_t hash) const { keys_.Prefetch(static_cast<uint32_t>(hash)); }
 
   // The start of every key in `range`, through the end of a complete {tag}, if they all have the same.

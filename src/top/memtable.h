@@ -36,6 +36,12 @@ class Memtable {
   ~Memtable();
 
   void Append(std::string_view batch);
+  // Brings what that needs towards the processor, one pointer further with each step from 0.
+  void PrefetchForAppend(int step) const {
+    if (step == 0) PrefetchLine(arena_.get());
+    if (step == 0 && !extents_.empty()) PrefetchLine(&extents_.back());
+    index_.PrefetchEnd(step);
+  }
   // Some free bytes, in which the caller may put whole entries. It must tell of them before it uses anything else here.
   std::span<char> Window() const { return {arena_->next(), std::min(arena_->room(), Stride())}; }
   void TakeFromWindow(size_t bytes) { Extend(bytes); }

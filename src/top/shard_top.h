@@ -48,8 +48,11 @@ class ShardTop final : public Top, private TopBudget::Member {
   ShardTime time() const override;
   std::unique_ptr<ReadView> Pin(Query query, DeepReader deep) override;
   std::optional<Row> Peek(std::string_view key, uint64_t hash, const Need& need) override;
-  void PrefetchForApply(int step) const override {
-    if (step == 0) active_.PrefetchWindow();
+  void PrefetchForApply(int step, size_t bytes) const override {
+    if (step == 0) active_.PrefetchWindow(bytes);
+    if (active_.Fits(bytes)) return;
+    if (step == 0) PrefetchBytes(&active_writes_, 2 * kCacheLineBytes);
+    active_.PrefetchMemtable(step);
   }
   const EntryIndex* MemtableIndex(size_t level) override;
   void PassDown(Sought& sought) const override;

@@ -70,7 +70,7 @@ class Top {
   // An owner tells Tops::versions() of its own writes as it logs them, so Apply need not for records after `index`.
   virtual void NoteVersionsUpTo(LogIndex index) = 0;
   // Brings what Apply needs towards the processor, one pointer further with each step from 0 to 2.
-  virtual void PrefetchForApply(int step) const = 0;
+  virtual void PrefetchForApply(int step, size_t bytes) const = 0;
 
   // Newest first. They are replaced, and never changed.
   virtual const std::shared_ptr<const Runs>& runs() const = 0;

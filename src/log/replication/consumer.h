@@ -19,9 +19,9 @@ class Consumer {
   // Everything after applied() up to `covered` has left the log. It must take that from the deep levels.
   virtual void SkipTo(LogIndex covered) = 0;
   virtual void OnProgress() = 0;
-  // Brings what Apply needs towards the processor, one pointer further with each step from 0.
-  static constexpr int kPrefetchSteps = 2;
-  virtual void PrefetchForApply(int /*step*/) const {}
+  // Brings what Apply needs for a batch of this size towards the processor, one pointer further with each step from 0.
+  static constexpr int kPrefetchSteps = 4;
+  virtual void PrefetchForApply(int /*step*/, size_t /*bytes*/) const {}
 };
 
 }  // namespace tercet

@@ -83,9 +83,12 @@ struct alignas(kCacheLineBytes) LogProgress {
     consumer->OnProgress();
   }
   static constexpr int kConsumerSteps = Consumer::kPrefetchSteps + 1;
-  void PrefetchConsumer(int step) const {
-    if (consumer == nullptr) return;
-    step == 0 ? PrefetchBytes(consumer, 2 * kCacheLineBytes) : consumer->PrefetchForApply(step - 1);
+  void PrefetchConsumer(int step, const Record& record) const {
+    // A small batch seldom needs the last steps.
+    constexpr size_t kSmallBytes = 512;
+    if (consumer == nullptr || (step > 2 && record.bytes().size() < kSmallBytes)) return;
+    step == 0 ? PrefetchBytes(consumer, 2 * kCacheLineBytes)
+              : consumer->PrefetchForApply(step - 1, record.batch_bytes());
   }
 
   Epoch epoch;

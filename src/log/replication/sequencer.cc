@@ -130,10 +130,10 @@ void Sequencer::CommitRipe() {
   if (!ripe.empty() && context_.map.lease.Lasts(context_.runtime)) {
     const auto fetch = [this](ShardId shard, int step) {
       const LogProgress& progress = context_.tracks[shard];
-      if (step < LogProgress::kConsumerSteps) progress.PrefetchConsumer(step);
       if (step < LogListener::kPrefetchSteps) listener_.Prefetch(shard, step);
       if (progress.lead.oldest == nullptr) return;
       if (step == 0) PrefetchBytes(progress.lead.oldest, sizeof(Uncommitted));
+      progress.PrefetchConsumer(step, *progress.lead.oldest->record);
       if (step == 1) PrefetchBytes(progress.lead.oldest->record->bytes().data(), 2 * kCacheLineBytes);
     };
     InStages(std::span(ripe), std::max(LogProgress::kConsumerSteps, LogListener::kPrefetchSteps), fetch,

@@ -54,6 +54,10 @@ class Record {
   Bytes body() const { return bytes_.Slice(sizeof(RecordHeader)); }
   // The mutations; none for other kinds. The first call expands them, so a standby never does.
   std::string_view batch() const;
+  // About the size of that, without expanding it.
+  size_t batch_bytes() const {
+    return !expanded_.empty() ? expanded_.size() : (packed() ? 2 : 1) * size_t{header_.body_bytes};
+  }
   // Of gateways' writes among them. The log does not look inside.
   std::string_view receipts() const { return header_.has_receipts != 0 ? Split().first : std::string_view(); }
   // Saves batch() its allocation. The record must then not be used once `scratch` has changed.

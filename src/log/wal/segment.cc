@@ -14,6 +14,8 @@
 namespace tercet {
 namespace {
 
+constexpr size_t kOwnedAheadBytes = 2 * kKiB;
+
 struct ChunkHeader {
   uint32_t magic;
   uint32_t version;
@@ -94,7 +96,10 @@ Location Chunk::Add(std::string_view record) {
     std::memcpy(buffer_.get() + at, record.data(), bytes);
     record.remove_prefix(bytes);
   });
-  PrefetchAhead(buffer_.get() + size_, location.bytes);
+  // The log's thread was the last to touch those lines, so they must be owned and not merely read.
+  const size_t ahead = std::min(size_ + kOwnedAheadBytes, capacity_);
+  for (size_t at = ahead - std::min<size_t>(location.bytes, ahead - size_); at < ahead; at += kCacheLineBytes)
+    asm volatile("prefetchw %0" : : "m"(buffer_.get()[at]));
   return location;
 }
 

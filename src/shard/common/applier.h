@@ -51,8 +51,8 @@ class Applier : public Consumer {
   void Apply(const Record& record) override;
   void PassOver(LogIndex last) override { top_->Apply(last, {}); }
   void SkipTo(LogIndex covered) override { top_->Forget(covered); }
-  void PrefetchForApply(int step) const override {
-    step == 0 ? PrefetchBytes(top_.get(), 2 * kCacheLineBytes) : top_->PrefetchForApply(step - 1);
+  void PrefetchForApply(int step, size_t bytes) const override {
+    step == 0 ? PrefetchBytes(top_.get(), 2 * kCacheLineBytes) : top_->PrefetchForApply(step - 1, bytes);
   }
   void OnProgress() override;
 

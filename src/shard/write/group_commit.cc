@@ -10,9 +10,11 @@ namespace {
 constexpr Duration kLongestStreamWait = BeatPacer::kLongest;
 // Clients that each wait for a reply fill the loop before they make a flush this large, so resting can't slow them.
 constexpr uint64_t kHeavyWrites = 256;
-// A record costs all its nodes as much as a write does. Many batches with fewer writes than this wait for
-// an even beat. A pipeline's replies wait for the slowest owner, so all must pick the same one.
+// A record costs all its nodes as much as a write does. Many batches with fewer writes than this are thin.
 constexpr uint64_t kWritesInThinBatch = 3;
+// Thin batches, and a heavy stream whose node is behind, skip the beats between these. Owners that each chose their own
+// time would share no sync, and a pipeline's replies would wait for one after another.
+constexpr Duration kEvenBeat = 2 * kFlushBeat;
 // A loop that rests between its turns runs a timer up to a millisecond late.
 constexpr Duration kMostLateness = 1250us;
 
@@ -31,6 +33,7 @@ void GroupCommit::Begin() {
 }
 
 void GroupCommit::AwaitBeat(Duration beat) {
+  awaited_beat_ = (runtime_.WallClock() / beat + 1) * beat;
   AtNextBeat(runtime_, beat, wait_.Bind([this, beat] { OnBeat(beat); }));
 }
 
@@ -44,12 +47,16 @@ void GroupCommit::Hurry() {
 Duration GroupCommit::patience() const { return began_ + (stream_ ? kLongestStreamWait : kFlushBeat) - runtime_.Now(); }
 
 void GroupCommit::OnBeat(Duration beat) {
+  const bool logged = !sparing_ && unlogged_flushes_ == 0;
+  const bool keeps_up = logged && SinceBeat(runtime_, beat) < kMostLateness;
   const bool thin = open_batches_ >= kHeavyWrites && waiting_writes_ < kWritesInThinBatch * open_batches_;
-  if (thin && beat == kFlushBeat && SinceBeat(runtime_, 2 * kFlushBeat) >= kFlushBeat && patience() >= kFlushBeat)
+  const bool behind = heavy_ && !keeps_up && in_flight() > put_off_;
+  // The beat that was awaited may be long past.
+  const Duration to_even = awaited_beat_ % kEvenBeat == 0ms ? 0ms : awaited_beat_ + kFlushBeat - runtime_.WallClock();
+  if ((thin || behind) && beat == kFlushBeat && to_even > 0ms && to_even <= std::min(patience(), kFlushBeat))
     return AwaitBeat(kFlushBeat);
   runtime_.Count("write.waited_for_beat", waiting_writes_);
-  const bool keeps_up = !sparing_ && unlogged_flushes_ == 0 && SinceBeat(runtime_, beat) < kMostLateness;
-  keeps_up ? Flush() : OnDue();
+  keeps_up || (logged && heavy_ && runtime_.Now() - began_ >= kEvenBeat - kMostLateness) ? Flush() : OnDue();
 }
 
 void GroupCommit::OnDue() {

@@ -81,6 +81,7 @@ class GroupCommit {
   uint64_t settled_ = 0;
   std::optional<Timed> timed_;  // One flush at a time.
   Duration beat_ = kFlushBeat;  // For the writes that wait.
+  Duration awaited_beat_{};     // On the wall clock.
   bool hurried_ = false;
   uint32_t unlogged_flushes_ = 0;
   uint64_t put_off_ = 0;

@@ -1,5 +1,7 @@
 #include "shard/write/open_batches.h"
 
+#include "base/prefetch_list.h"
+
 #include "base/check.h"
 #include "base/hash.h"
 
@@ -7,6 +9,7 @@ namespace tercet {
 namespace {
 
 constexpr size_t kFullBytes = 256 * kKiB;
+constexpr size_t kUsualWritesAtOnce = 64;
 constexpr size_t kAlwaysKeptBytes = 4 * kKiB;
 constexpr size_t kAlwaysKeptBatches = 16;
 constexpr size_t kAlwaysKeptWrites = 64;
@@ -40,10 +43,29 @@ Batch& OpenBatches::Open(ShardId shard) {
   if (!opens) return *batches_[line.open];
   line.open = static_cast<uint32_t>(shards_.size());
   shards_.push_back(shard);
-  while (batches_.size() < shards_.size() + 2) batches_.push_back(std::make_shared<Batch>());
-  PrefetchBytes(batches_[line.open + 1]->bytes_.data(), Batch::kAheadBytes);
-  PrefetchBytes(batches_[line.open + 2].get(), sizeof(Batch));
+  if (batches_.size() < shards_.size()) batches_.push_back(std::make_shared<Batch>());
   return *batches_[line.open];
+}
+
+// A node fills too many batches at once for the processor to see that each is written in order.
+void OpenBatches::PrefetchEnds(std::span<const ShardId> shards) {
+  boost::container::small_vector<const Batch*, kUsualWritesAtOnce> batches;
+  size_t unopened = shards_.size();
+  for (const ShardId shard : shards) {
+    const size_t number = lines_[shard].open != ShardLine::kNone ? lines_[shard].open : unopened++;
+    if (number < batches_.size()) batches.push_back(batches_[number].get());
+  }
+  for (const Batch* batch : batches) PrefetchBytes(&batch->tickets, sizeof(Batch) - sizeof(Batch::Logged));
+  PrefetchList<4 * kUsualWritesAtOnce> ends;
+  for (const Batch* batch : batches) {
+    ends.Add(batch->tickets.data() + batch->tickets.size());
+    ends.Add(batch->index.places().data() + batch->index.size());
+    const std::string_view bytes = batch->bytes_.view();
+    for (size_t at = bytes.size(); at < std::min(bytes.size() + Batch::kAheadBytes, batch->bytes_.capacity());
+         at += kCacheLineBytes)
+      ends.Add(bytes.data() + at);
+  }
+  ends.Fetch();
 }
 
 std::shared_ptr<Batch> OpenBatches::Take(ShardId shard, bool with_bytes) {
@@ -80,10 +102,6 @@ void OpenBatches::Enter(ShardId shard, Ticket ticket, std::string_view entries, 
     for (const Place& place : places) watches.OnWritten(place.hash);
   }
   bytes.Append(entries);
-  // A node fills too many batches at once for the processor to see that each is written in order.
-  for (size_t ahead = kCacheLineBytes; ahead <= Batch::kAheadBytes; ahead += kCacheLineBytes) {
-    PrefetchLine(bytes.data() + std::min(bytes.size() + ahead, bytes.capacity() - 1));
-  }
   budget_.Take(entries.size());
   if (bytes.size() >= kFullBytes) on_full_(shard);
 }

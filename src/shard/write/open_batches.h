@@ -45,9 +45,9 @@ class Batch {
     bool dated = false;  // As in ShardLine.
   };
 
+  Logged logged;  // An open batch is only touched from its end on.
   Tickets tickets;
   PlaceIndex index;
-  Logged logged;
 
  private:
   friend class OpenBatches;
@@ -96,6 +96,8 @@ class OpenBatches {
     if (step == 0) return PrefetchLine(&lines_[shard]);
     if (const Batch* batch = Find(shard)) step == 1 ? PrefetchBytes(batch, sizeof(Batch)) : batch->PrefetchContent();
   }
+  // Brings what Enter needs for a write of each towards the processor. Their lines should be on their way.
+  void PrefetchEnds(std::span<const ShardId> shards);
   // Ends the shard's open batch with a write, and charges it. `places` are those of its entries, if it has any. Every
   // write passes through here. Requires: the shard's log is serving.
   void Enter(ShardId shard, Ticket ticket, std::string_view entries, std::span<const Place> places);

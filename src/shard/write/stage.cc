@@ -164,6 +164,9 @@ void WriteStage::LimitHold() {
 void WriteStage::PassOn(Group& group) {
   group.wanted.Fetch();
   FetchRows(group);
+  boost::container::static_vector<ShardId, kMostWrites> shards;
+  for (const StagedWrite& write : group.writes()) shards.push_back(write.shard);
+  open_.PrefetchEnds({shards.data(), shards.size()});
   const bool all_queue = context_.node.map().lease.ending || context_.logs.members_spent() ||
                          context_.fences.LeaseLapsed() || AwaitsSecond(context_.node) ||
                          context_.node.runtime.Chaos("write.look_up_needlessly");
