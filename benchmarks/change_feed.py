@@ -49,18 +49,19 @@ def feed(flags: list[str]) -> Iterator[int]:
 
 
 def replies(port: int, stream: str, first: int, end: int) -> Iterator[bytearray]:
-    """Those that have the seconds from `first` and before `end`. The last may have some more."""
-    last, second = f"{first}000".encode(), first
+    """Those with the seconds from `first` and before `end`. It asks for the next before it gives one."""
+    xread, second = b"XREAD BLOCK 0 STREAMS %s %%s\r\n" % stream.encode(), first
     with socket.create_connection(("127.0.0.1", port)) as connection:
+        connection.sendall(xread % str(first * 1000).encode())
         while second < end:
-            connection.sendall(b"XREAD BLOCK 0 STREAMS %s %s\r\n" % (stream.encode(), last))
             reply = bytearray(connection.recv(1 << 20))
             connection.sendall(b"PING\r\n")
             while not reply.endswith(b"\r\n+PONG\r\n"):
                 reply += connection.recv(1 << 20) or sys.exit("the feed closed the connection")
             op = reply.rfind(b"$2\r\nop\r\n")
             found = ID.search(reply, max(op - 64, 0), op) or sys.exit(reply.decode())
-            last, second = bytes(found[1]), int(found[2]) // 1000
+            second = int(found[2]) // 1000
+            connection.sendall(xread % found[1])
             yield reply
 
 

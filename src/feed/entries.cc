@@ -12,6 +12,8 @@
 namespace tercet::feed {
 namespace {
 
+constexpr size_t kMostChunkBytes = 128 * kKiB;
+
 std::optional<std::string_view> If(bool set, std::string_view value) {
   return set ? std::optional(value) : std::nullopt;
 }
@@ -47,15 +49,28 @@ void Entries::Add(const Id& id, std::initializer_list<Field> fields) {
     words += value ? 2 : 0;
     room += value ? field.size() + value->size() + 2 * kFraming : 0;
   }
-  const size_t start = text_.size();
-  text_.resize(start + room);
-  char* out = PutBulk(fmt::format_to(&text_[start], FMT_COMPILE("*2\r\n")), name);
+  if (room > room_.size()) MakeRoom(room);
+  char* out = PutBulk(fmt::format_to(room_.data(), FMT_COMPILE("*2\r\n")), name);
   out = fmt::format_to(out, FMT_COMPILE("*{}\r\n"), words);
   for (const auto& [field, value] : fields) {
     if (value) out = PutBulk(PutBulk(out, field), *value);
   }
-  text_.resize(out - text_.data());
+  bytes_ += out - room_.data();
+  room_ = room_.subspan(out - room_.data());
   ++count_;
+}
+
+void Entries::MakeRoom(size_t bytes) {
+  if (!chunks_.empty()) chunks_.back() = chunks_.back().Slice(0, chunks_.back().size() - room_.size());
+  FreshBytes fresh(bytes > kMostChunkBytes / 8 ? bytes : std::max(bytes, std::min(bytes_, kMostChunkBytes)));
+  chunks_.push_back(std::move(fresh.bytes));
+  room_ = fresh.span;
+}
+
+void Entries::AppendTo(resp::Reply& reply) const {
+  reply.Array(count_);
+  for (const Bytes& chunk : chunks_)
+    reply.Encoded(chunk.Slice(0, chunk.size() - (&chunk == &chunks_.back() ? room_.size() : 0)));
 }
 
 }  // namespace tercet::feed

@@ -2,10 +2,11 @@
 
 #include <initializer_list>
 #include <optional>
-#include <string>
+#include <vector>
 
 #include "base/slot.h"
 #include "feed/id.h"
+#include "resp/protocol/reply.h"
 #include "store/batch.h"
 
 namespace tercet::feed {
@@ -20,8 +21,8 @@ class Entries {
   void AddResolved(const Id& id);
 
   size_t count() const { return count_; }
-  size_t bytes() const { return text_.size(); }
-  Bytes Take() && { return Bytes(std::move(text_)); }
+  size_t bytes() const { return bytes_; }
+  void AppendTo(resp::Reply& reply) const;
 
  private:
   struct Field {
@@ -31,8 +32,12 @@ class Entries {
 
   void Add(const Id& id, std::initializer_list<Field> fields);
 
+  void MakeRoom(size_t bytes);
+
   uint64_t mark_;
-  std::string text_;
+  std::vector<Bytes> chunks_;  // So that no entry is copied as they grow. Of the last, `room_` is unused.
+  std::span<char> room_;
+  size_t bytes_ = 0;
   size_t count_ = 0;
 };
 

@@ -32,6 +32,7 @@ struct Id {
   uint64_t NumberWith(uint64_t mark) const {
     return ((mark << kPositionBits | position) << 1 | (in_hole ? 1 : 0)) << kChainsBits | chains;
   }
+  ShardId shard(size_t shard_count) const { return static_cast<ShardId>(position * shard_count >> kPositionBits); }
   // One shard goes from one chain to another. Zero stands for none.
   void ChangeChain(uint64_t from, uint64_t to) { chains = Digest((chains << 1) - (from & ~1ULL) + (to & ~1ULL)); }
 

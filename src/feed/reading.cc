@@ -7,6 +7,8 @@
 namespace tercet::feed {
 namespace {
 
+constexpr size_t kMostSecondsAhead = 32;
+
 // Libraries expect Redis's fields, and some its order. Nothing short of reading it all gives the length.
 Result<Reading> DescribeEnds(const StreamReader& reader, uint64_t mark, resp::Protocol protocol) {
   const Result<RestorePoint> oldest = reader.Oldest(1s);
@@ -31,15 +33,14 @@ Result<Reading> DescribeEnds(const StreamReader& reader, uint64_t mark, resp::Pr
 
 using Found = std::vector<std::pair<std::string_view, Entries>>;
 
-resp::Reply ReplyWith(Found found, resp::Protocol protocol) {
+resp::Reply ReplyWith(const Found& found, resp::Protocol protocol) {
   resp::Reply reply(protocol);
   const bool as_map = protocol == resp::Protocol::kResp3;
   as_map ? reply.Map(found.size()) : reply.Array(found.size());
-  for (auto& [name, entries] : found) {
+  for (const auto& [name, entries] : found) {
     if (!as_map) reply.Array(2);
     reply.Bulk(name);
-    reply.Array(entries.count());
-    reply.Encoded(std::move(entries).Take());
+    entries.AppendTo(reply);
   }
   return reply;
 }
@@ -63,9 +64,26 @@ Result<Reading> Read(const Source& source, Xread xread, const resp::Permit& perm
     if (reader.entries().count() != 0) found.emplace_back(stream.name, std::move(reader.entries()));
     if (bytes >= most_bytes + kMaxValueBytes) break;
   }
-  if (!found.empty()) reading.reply = ReplyWith(std::move(found), protocol);
+  if (!found.empty()) reading.reply = ReplyWith(found, protocol);
   reading.rest = std::move(xread);
   return reading;
+}
+
+void ReadAhead(const Source& source, const Xread& xread, size_t bytes) {
+  for (const Xread::Stream& stream : xread.streams) {
+    if (stream.start != Xread::Start::kCursor) continue;
+    const ShardRange shards = source.ShardsOf(stream.slots);
+    Source::Batch batch(source, bytes / xread.streams.size());
+    RestorePoint point = stream.cursor.at.point;
+    ShardId from = std::clamp(stream.cursor.at.shard(source.shard_count()), shards.first, shards.last);
+    for (size_t seconds = 0; seconds < kMostSecondsAhead && point.second != UINT64_MAX; ++seconds) {
+      const auto second = FindSecond(source, point, shards, Source::kAnyAge).value_or(nullptr);
+      if (!second || !AddPieces(std::span(second->shards).subspan(from - shards.first), batch)) break;
+      point.second = second->next;
+      from = shards.first;
+    }
+    batch.Fetch();
+  }
 }
 
 }  // namespace tercet::feed

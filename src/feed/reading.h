@@ -18,4 +18,7 @@ struct Reading {
 Result<Reading> Read(const Source& source, Xread xread, const resp::Permit& permit, resp::Protocol protocol,
                      size_t most_bytes);
 
+// Fills the cache with about `bytes` of what a reader that is behind will need next. Blocks.
+void ReadAhead(const Source& source, const Xread& xread, size_t bytes);
+
 }  // namespace tercet::feed

@@ -243,6 +243,12 @@ class Search {
 
 }  // namespace
 
+bool AddPieces(std::span<const Second::Shard> shards, Source::Batch& batch) {
+  return std::ranges::all_of(shards, [&batch](const Second::Shard& shard) {
+    return std::ranges::all_of(shard.pieces, [&batch](const Piece& piece) { return batch.Add(piece); });
+  });
+}
+
 Shared<Second> FindSecond(const Source& source, RestorePoint point, ShardRange shards, Duration age) {
   const Shared<Progress> progress = Search(source, point, shards).Run(age);
   if (!progress) return Fail(progress.error());

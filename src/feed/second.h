@@ -23,6 +23,9 @@ struct Second {
   std::optional<RestorePoint> next_era;  // Where the first of the shards goes on, if there is none.
 };
 
+// Returns whether the batch has taken all of these shards' pieces.
+bool AddPieces(std::span<const Second::Shard> shards, Source::Batch& batch);
+
 // Null until the second is over in all of those shards. It goes by bases that were listed within `age`. Fails with
 // kNotFound if the archive no longer has the second. Blocks.
 Shared<Second> FindSecond(const Source& source, RestorePoint point, ShardRange shards, Duration age);

@@ -6,6 +6,7 @@ namespace tercet::feed {
 namespace {
 
 constexpr size_t kMostTurns = 8;
+constexpr size_t kMostReadAheads = 2;
 constexpr size_t kMostReplyBytes = 1 * kMiB;
 // A reply takes at most one part in so many of the room that is free.
 constexpr size_t kRepliesInRoom = 128;
@@ -52,7 +53,9 @@ void Server::Accept(std::unique_ptr<Stream> stream) {
     queue_.push_back(id);
     give_turns_.Request();
   };
-  sessions_.try_emplace(id, context_, id, std::move(stream), Session::Hooks{wants_turn, [this, id] { Close(id); }});
+  sessions_.try_emplace(
+      id, context_, id, std::move(stream),
+      Session::Hooks{wants_turn, [this](const Xread& xread) { StartReadAhead(xread); }, [this, id] { Close(id); }});
   ++context_.counts.connections;
 }
 
@@ -80,7 +83,17 @@ void Server::GiveTurns() {
   }
 }
 
+void Server::StartReadAhead(const Xread& xread) {
+  if (read_aheads_ == kMostReadAheads) return;
+  ++read_aheads_;
+  const size_t bytes = options_.cache_bytes / 2 / std::max<size_t>(behind_, 1);
+  runtime_.Offload(
+      Pool::kArchive, [source = context_.source(), xread, bytes] { ReadAhead(source, xread, bytes); },
+      life_.Bind([this] { --read_aheads_; }));
+}
+
 void Server::Poll() {
+  behind_ = std::ranges::count_if(sessions_, [](const auto& each) { return each.second.behind(); });
   for (auto& [id, session] : sessions_) session.Poll();
   const bool crowded = context_.reply_bytes >= options_.reply_bytes;
   std::vector<uint64_t> ended;

@@ -31,6 +31,7 @@ class Server {
   void Close(uint64_t id);
   void OnUsersChanged();
   void GiveTurns();
+  void StartReadAhead(const Xread& xread);
   void Poll();
 
   Runtime& runtime_;
@@ -40,6 +41,8 @@ class Server {
   std::map<uint64_t, Session> sessions_;
   std::deque<uint64_t> queue_;  // Those that want a turn on a worker.
   size_t turns_ = 0;            // Under way.
+  size_t read_aheads_ = 0;
+  size_t behind_ = 0;  // Readers, at the last poll.
   Deferred give_turns_;
   Ticker poller_;
   Ticker ticker_;

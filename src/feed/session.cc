@@ -122,6 +122,8 @@ void Session::TakeTurn(size_t most_bytes, Task done) {
 void Session::OnRead(Result<Reading> reading) {
   wait_->stage = Wait::Stage::kResting;
   if (!reading) return OnReadError(reading.error());
+  behind_ = reading->more;
+  if (behind_) hooks_.is_behind(reading->rest);
   if (reading->reply) return Send(std::move(*reading->reply));
   wait_->xread = std::move(reading->rest);
   wait_->sound_at = runtime_.Now();

@@ -11,8 +11,9 @@ namespace tercet::feed {
 class Session final : StreamHandler {
  public:
   struct Hooks {
-    Task wants_turn;  // TakeTurn must follow.
-    Task closed;      // It destroys the session.
+    Task wants_turn;                   // TakeTurn must follow.
+    Callback<const Xread&> is_behind;  // It will soon want what follows these cursors.
+    Task closed;                       // It destroys the session.
   };
 
   Session(Context& context, uint64_t id, std::unique_ptr<Stream> stream, Hooks hooks);
@@ -27,6 +28,8 @@ class Session final : StreamHandler {
 
   // Whether the connection is to be closed.
   bool finished() const;
+  // Whether its last turn ended before the archive did.
+  bool behind() const { return behind_; }
   // For how long the client has left a reply untaken.
   Duration stalled_for() const { return unsent_.bytes() == 0 ? Duration() : runtime_.Now() - sent_at_; }
 
@@ -66,6 +69,7 @@ class Session final : StreamHandler {
   resp::Parser parser_;
   size_t unread_bytes_ = 0;
   std::optional<Wait> wait_;
+  bool behind_ = false;
   resp::Charge unsent_;
   Instant sent_at_;
   Instant trusted_at_;  // When it was last seen to be logged in, or else was opened.

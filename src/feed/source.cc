@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <set>
 
 #include "store/batch.h"
 
@@ -16,7 +15,6 @@ using Sections = std::vector<std::vector<Source::Counted>>;
 
 // The sections that begin within one such stretch of an object are read together.
 constexpr uint64_t kStretchBytes = 2 * kMiB;
-constexpr uint64_t kMostPrefetchBytes = 24 * kMiB;
 constexpr size_t kMostPrefetchedHeads = 16;
 
 size_t BytesOf(const auto& plain) { return sizeof(plain); }
@@ -157,19 +155,22 @@ void Source::Prefetch(std::span<const LogName> objects) const {
                                      [&](size_t i) { return Contents(objects[i]).map([](const auto&) {}); });
 }
 
-void Source::Prefetch(std::span<const Piece* const> pieces) const {
-  std::set<std::pair<LogName, uint64_t>> stretches;
-  std::vector<const Piece*> wanted;
-  uint64_t bytes = 0;
-  for (const Piece* piece : pieces) {
-    if (!stretches.emplace(piece->object, StretchOf(*piece)).second || Holds(*piece)) continue;
-    bytes += std::max(kStretchBytes, piece->section.bytes);
-    if (bytes > std::min(kMostPrefetchBytes, caches_->records.most_bytes() / 8)) break;
-    wanted.push_back(piece);
-  }
-  if (wanted.size() < 2) return;
-  std::ignore =
-      repository_->ForEach(wanted.size(), [&](size_t i) { return Records(*wanted[i]).map([](const auto&) {}); });
+Source::Batch::Batch(const Source& source, size_t bytes)
+    : source_(source), room_(std::min(bytes, source.caches_->records.most_bytes() / 4)) {}
+
+bool Source::Batch::Add(const Piece& piece) {
+  if (!stretches_.emplace(piece.object, StretchOf(piece)).second) return true;
+  const size_t bytes = std::max(kStretchBytes, piece.section.bytes);
+  if (bytes > room_) return false;
+  room_ -= bytes;
+  if (!source_.Holds(piece)) lacking_.push_back(piece);
+  return true;
+}
+
+void Source::Batch::Fetch() const {
+  if (lacking_.empty()) return;
+  std::ignore = source_.repository_->ForEach(
+      lacking_.size(), [this](size_t i) { return source_.Records(lacking_[i]).map([](const auto&) {}); });
 }
 
 bool Source::Holds(const LogName& object) const { return index().Find(CachedName(object)).value != nullptr; }

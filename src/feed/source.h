@@ -1,6 +1,9 @@
 #pragma once
 
+#include <set>
+
 #include "archive/repository.h"
+#include "base/slot.h"
 #include "feed/cache.h"
 #include "feed/id.h"
 #include "feed/timeline.h"
@@ -40,11 +43,30 @@ class Source {
     uint64_t changes = 0;
   };
 
+  // Pieces whose records are to be brought into the cache side by side. Errors are left to Records.
+  class Batch {
+   public:
+    // Those that the cache holds count too, so that fetching the later ones does not push them out.
+    Batch(const Source& source, size_t bytes);
+    // Returns false once it is full.
+    bool Add(const archive::Piece& piece);
+    void Fetch() const;
+
+   private:
+    const Source& source_;
+    size_t room_;
+    std::set<std::pair<archive::LogName, uint64_t>> stretches_;
+    std::vector<archive::Piece> lacking_;
+  };
+
   Source(std::shared_ptr<const archive::Repository> repository, std::shared_ptr<Caches> caches, Instant now)
       : repository_(std::move(repository)), caches_(std::move(caches)), now_(now) {}
 
   const archive::Repository& repository() const { return *repository_; }
   size_t shard_count() const { return repository_->label().shard_count; }
+  ShardRange ShardsOf(Slots slots) const {
+    return {ShardOf(slots.first, shard_count()), ShardOf(slots.last, shard_count())};
+  }
   uint64_t mark() const { return Id::MarkOf(repository_->label().cluster_id); }
   Cache& index() const { return caches_->index; }
   Instant now() const { return now_; }
@@ -61,10 +83,8 @@ class Source {
   Result<archive::Piece> Before(const archive::Piece& piece) const;
   Shared<std::vector<Counted>> Records(const archive::Piece& piece) const;
 
-  // These fill the caches side by side, if the store gains by that. Errors are left to the calls above.
+  // Fills the cache with the heads of the first few, side by side. Errors are left to the calls above.
   void Prefetch(std::span<const archive::LogName> objects) const;
-  // It takes the first of them, as far as there is room.
-  void Prefetch(std::span<const archive::Piece* const> pieces) const;
   bool Holds(const archive::LogName& object) const;
   bool Holds(const archive::Piece& piece) const;
 

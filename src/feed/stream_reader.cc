@@ -15,6 +15,7 @@ constexpr size_t kLeastEffort = 512 * kKiB;
 // What finding a second, and one shard's part of it, count for.
 constexpr size_t kEffortOfASecond = 256 * kKiB;
 constexpr size_t kEffortOfAShard = 1 * kKiB;
+constexpr size_t kFetchedAtAMiss = 24 * kMiB;
 // A new reader that starts by older bases than the archive has gets a needless gap.
 constexpr Duration kBasesAgeForANewReader = 10s;
 
@@ -25,7 +26,7 @@ StreamReader::StreamReader(const Source& source, Xread::Stream& stream, const re
     : source_(source),
       stream_(stream),
       at_(stream.cursor.at),
-      shards_{ShardOf(stream.slots.first, source.shard_count()), ShardOf(stream.slots.last, source.shard_count())},
+      shards_(source.ShardsOf(stream.slots)),
       prefix_(resp::GlobPrefix(stream.pattern)),
       permit_(permit),
       sees_all_(permit.MayReadAll()),
@@ -131,7 +132,7 @@ bool StreamReader::LeadsInto(const Second& second) const {
 
 Result<> StreamReader::ReadSecond(const Second& second) {
   const auto coverage = [&](ShardId shard) { return second.shards[shard - shards_.first].coverage; };
-  const auto reached = static_cast<ShardId>(at_.position / StartOf(1));
+  const auto reached = at_.shard(source_.shard_count());
   for (ShardId shard = std::max(shards_.first, reached); shard <= shards_.last && !full(); ++shard) {
     if (at_.position >= GapOf(shard)) continue;
     if (coverage(shard) == Coverage::kGap) {
@@ -156,11 +157,9 @@ Result<> StreamReader::ReadShard(const Second& second, ShardId shard) {
   UnixMs time = 0;
   for (const archive::Piece& piece : rest.front().pieces) {
     if (!source_.Holds(piece)) {
-      std::vector<const archive::Piece*> coming;
-      for (const Second::Shard& each : rest) {
-        for (const archive::Piece& later : each.pieces) coming.push_back(&later);
-      }
-      source_.Prefetch(coming);
+      Source::Batch batch(source_, kFetchedAtAMiss);
+      AddPieces(rest, batch);
+      batch.Fetch();
     }
     const auto records = source_.Records(piece);
     if (!records) return Fail(records.error());

@@ -287,6 +287,35 @@ TEST_F(ChangeFeed, AReaderFromAnySecondOfAHoleHearsOfItBeforeAnySecondIsResolved
   }
 }
 
+// Whoever read the cluster at an earlier gap would miss the writes in the rest of that second.
+TEST_F(ChangeFeed, AGapComesOnlyOnceItsSecondIsOver) {
+  Begin();
+  const Mirror mirror = MirrorFrom(began, {0, 0});
+  int gaps = 0;
+  std::function<void()> watch;
+  Lifetime life;
+  watch = [&] {
+    if (std::ssize(mirror.gaps()) > gaps) {
+      ++gaps;
+      EXPECT_GE(world.TrueTime() / 1ms, mirror.entries().back().numbers().first + kSecondMs);
+    }
+    world.After(5ms, life.Bind([&] { watch(); }));
+  };
+  watch();
+  for (int i = 0; i < 8; ++i, world.RunFor(3130ms)) ASSERT_TRUE(archive.Stop() && archive.Start());
+  EXPECT_EQ(gaps, 8);
+}
+
+// The process that gave this id knew of a hole, and this one does not.
+TEST_F(ChangeFeed, AnIdFromAHoleGetsAGapBeforeAnyResolved) {
+  Begin();
+  Mirror mirror = MirrorFrom(began);
+  ASSERT_TRUE(Succeeded(mirror.CatchUp()));
+  const auto [time, number] = mirror.entries().front().numbers();
+  const std::string id = fmt::format("{}-{}", time, number | uint64_t{1} << feed::Id::kChainsBits);
+  EXPECT_THAT(Connect().Call({"XREAD", "COUNT", "1", "STREAMS", "changes", id}), HasSubstr("op, gap, slots, 0-16383"));
+}
+
 // One process may give a second's changes from one chain before another, which knows a later chain, makes it a gap.
 TEST_F(ChangeFeed, AReaderThatHasPartOfASecondStillGetsItsGap) {
   Begin();
