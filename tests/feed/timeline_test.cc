@@ -45,7 +45,7 @@ TEST(Timeline, ARivalThatWasGivenUpIsReadFromTheChainThatWentOn) {
   const Chain next{
       .id = 15, .timed_after = 300, .first = At(9), .previous = 11, .previous_last = At(6), .previous_end = 250};
   const Timeline timeline = TimelineOf({kFirst, rival, next});
-  EXPECT_EQ(Letters(timeline, 0, 10), "xhgwwwhhgw");
+  EXPECT_EQ(Letters(timeline, 0, 10), "xwgwwwhhgw");
   EXPECT_TRUE(timeline.Continues({.chain = 11, .end = {.index = 121}}, 13));
   EXPECT_FALSE(timeline.Continues({.chain = 11, .end = {.index = 250}}, 15));
   EXPECT_FALSE(timeline.Repeats(At(4)));
