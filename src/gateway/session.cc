@@ -145,7 +145,7 @@ size_t Session::OnInput(const Bytes& input) {
   input_.Clear();
   if (const uint64_t received = consumed_ + input.size(); received > received_) {
     dispatcher_.connection_tracker().OnInput(received, consumed_ == received_ && dispatcher_.at_rest(),
-                                             in_round ? kFlushBeat : Duration());
+                                             in_round ? rounds_.period() : Duration());
     dispatcher_.quarantine_check().OnInput();
     orders().outage_clock().OnArrival(received, context_.now);
     if (AwaitsProof() && consumed_ == received_) NoteReading();
@@ -207,8 +207,11 @@ size_t Session::Consume(const Bytes& input) {
     const std::string_view rest = input.view().substr(consumed_ - before);
     const resp::Parsed parsed = parser_.Next(rest, dispatcher_.is_trusted(), context_.words);
     if (parsed.kind == resp::Parsed::Kind::kCommand) {
+      const uint64_t taken = orders().taken();
       paused_ = !Run(rest.substr(0, parsed.size), input);
       if (paused_) break;
+      if (parsed.size < rest.size() && orders().taken() == taken + 1)
+        consumed_ += dispatcher_.DispatchRun(rest.substr(parsed.size));
     } else if (parsed.kind == resp::Parsed::Kind::kIncomplete && !context_.RequestFits(parsed.size) &&
                parser_.can_abandon()) {
       // Waiting for room could deadlock, with the memory full of halves of commands.
@@ -365,7 +368,7 @@ void Session::JoinOrLeaveRounds() {
   if (input_.bytes() > kSmallBytes || !(patient || only_writes)) {
     rounds_.Leave(*stream_);
   } else if (patient || dispatcher_.idle()) {
-    rounds_.Join(*stream_, now);
+    rounds_.Join(*stream_, now, pace_.period(now));
   }
 }
 
