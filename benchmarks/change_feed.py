@@ -118,9 +118,9 @@ def measure(options: argparse.Namespace, stack: ExitStack) -> None:
             everything = threads.submit(count_changes, port, "changes", first, end)
             delays = time_probes(port, first, end)
             load.join()
-            print(f"live, beside a reader of all {everything.result()} changes: {len(delays)} of {sent.result()} probes,"
-                  f" after {delays[len(delays) // 2]:.2f} s at the median and {delays[len(delays) * 99 // 100]:.2f} s"
-                  " at p99")
+            median, p99 = delays[len(delays) // 2], delays[len(delays) * 99 // 100]
+            print(f"live, beside a reader of all {everything.result()} changes: {len(delays)} of {sent.result()} "
+                  f"probes, after {median:.2f} s at the median and {p99:.2f} s at p99")
     run_backlog(options, flags, first, end)
 
 

@@ -211,6 +211,7 @@ class Search {
     if (!fresh) return Fail(fresh.error());
     if ((*fresh)->latest().id != latest.id) {
       std::vector<ShardId> all;
+      all.reserve(progress_.awaited.size());
       for (const auto& [each, pieces] : progress_.awaited) all.push_back(each);
       return Refresh(all);
     }

@@ -12,8 +12,8 @@ constexpr UnixMs At(UnixMs second) { return (1000 + second) * kSecondMs; }
 
 // Each chain has one base, at its first second.
 Timeline TimelineOf(const std::vector<Chain>& chains) {
-  std::vector<std::string> paths;
-  for (size_t i = 0; i < chains.size(); ++i) paths.push_back(std::to_string(i));
+  std::vector<std::string> paths(chains.size());
+  for (size_t i = 0; i < chains.size(); ++i) paths[i] = std::to_string(i);
   const auto read = [&](const std::string& path) {
     const Chain& chain = chains[std::stoul(path)];
     return Result<BaseInfo>(BaseInfo{.chain = chain, .from = chain.first});
