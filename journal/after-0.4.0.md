@@ -8,7 +8,7 @@ Release 0.5.0 starts again from 72d5279e, and takes over only fixes, each with i
 
 | In the patch | What it gave | In 0.5.0 |
 |---|---|---|
-| A change feed, read from the archive with `XREAD` | A tester found three silent misses in it, which were fixed | No |
+| A change feed, read from the archive with `XREAD` | A tester found three silent misses in it, which were fixed | [Since 0.6.0](feed.md) |
 | Gateway threads that are added by load, a new order of a loop's turn, and cheaper shards | With 1,024 shards, 157,000 to 181,000 writes per core-second through a gateway, against 114,000 to 122,000. In single runs on a busy machine, a sudden surge was served at a fifth of the old rate, and values of 1 MB up to 2.3 times slower | No |
 | The manual, rewritten in 29,000 words | A new reader could follow it | No |
 | A fence of the old site after a promotion (LX1) | It left 2 s in which both sites took writes, and a drill closed the live source | Done another way, as KN2 |
