@@ -25,6 +25,7 @@ These are the [journal](../README.md)'s pages on snapshots, restores and second 
 | [The archive at terabytes](../archive-at-size.md) | decision | current |
 | [Eras of the archive's seconds](../archive-eras.md) | decision | current |
 | [The archive](../archive.md) | decision | current |
+| [The change feed](../feed.md) | decision | current |
 | [A restore is a hand-off, and a standby goes by its logged time](../restore.md) | decision | current |
 | [A take-over's proof, and the rest of the log](../take-over.md) | decision | current |
 | [The archive and restores](../details/archive.md) | reference | as of 016d6a7b |

@@ -11,7 +11,7 @@ Begin a new patch with a line such as `Base: 016d6a7b. Result: No gain.`, and na
 |---|---|---|---|
 | [admin-key](admin-key.patch) | a7198d5a | Set aside: nodes beside a controller would have had the key too. | [R48, R49, R50. The runbook's deployment was open to its network](../bugs/R48-R49-R50-a-deployment-open-to-its-network.md) |
 | [after-0.2.0-speed-work](after-0.2.0-speed-work.patch) | 3ad31f78 | Set aside, and later ported in parts. | [R10. A wrong answer that only the work that was set aside had fixed](../bugs/R10-the-fix-that-was-set-aside.md); [R19, H23, R37, R56. What the speed work's bugs mean for this code](../bugs/R19-R37-R56-the-speed-work-that-was-set-aside.md); [Merges at an even pace](../even-merges.md) |
-| [after-0.4.0](after-0.4.0.patch) | 72d5279e | Never passed CI. Its manual was ported. | [The work after 0.4.0 that was set aside](../after-0.4.0.md); [A gateway packs pipelines onto few threads](../gateway-threads.md); [A manual of a third of the length](../short-manual.md) |
+| [after-0.4.0](after-0.4.0.patch) | 72d5279e | Never passed CI. Its manual was ported. | [The work after 0.4.0 that was set aside](../after-0.4.0.md); [The change feed](../feed.md); [A gateway packs pipelines onto few threads](../gateway-threads.md) |
 | [answers-before-a-timeout](answers-before-a-timeout.patch) | 4f5b3c8e | Helps only libraries that give their name and keep their default timeout. | [GO2, GO3, GO4. Three gaps in a gateway's order](../bugs/GO2-GO3-GO4-gaps-in-a-gateways-order.md); [W41. A library's default timeout repeated a pipeline that the gateway held](../bugs/W41-a-default-timeout-repeated-a-pipeline.md) |
 | [backup-votes-first](backup-votes-first.patch) | 5781591 | A trial for shorter pauses. Not kept. | [Why slots paused](../pauses.md) |
 | [beats-by-environment](beats-by-environment.patch) | 6acc4d9a | Switches for trials of batching. | [What packets cost in the rollout mix](../packets.md) |
