@@ -49,11 +49,13 @@ def main() -> None:
 
     def measure(name: str, cluster: Cluster, *command: str) -> str:
         s3.file_requests.clear()
-        began = time.monotonic()
+        began, cpu = time.monotonic(), time.process_time()
         said: str = cluster.run(*command, *s3.flags, timeout=None).stdout
         starts, ends, sizes = zip(*s3.file_requests)
         figures[name] = {"seconds": round(time.monotonic() - began, 1), "requests": len(sizes),
-                         "mb_per_second": round(sum(sizes) / 1e6 / (max(ends) - min(starts)))}
+                         "mb_per_second": round(sum(sizes) / 1e6 / (max(ends) - min(starts))),
+                         "streams": round((sum(ends) - sum(starts)) / (max(ends) - min(starts)), 1),
+                         "mock_cpu_seconds": round(time.process_time() - cpu, 1)}
         return said
 
     with tempfile.TemporaryDirectory(dir=options.dir) as folder:

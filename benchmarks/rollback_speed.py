@@ -51,11 +51,15 @@ def main() -> None:
     def measure(name: str, *command: str) -> str:
         s3.file_requests.clear()
         began, requests = time.monotonic(), s3.requests
+        peak_kib = 0
         with subprocess.Popen([TERCET, *command, f"--from={place}", *s3.flags], stdout=subprocess.PIPE) as process:
-            said = process.stdout.read().decode() if process.stdout else ""
+            while peak := Path(f"/proc/{process.pid}/status").read_text().partition("VmHWM:")[2].split():
+                peak_kib = int(peak[0])
+                time.sleep(0.05)
             usage = os.wait4(process.pid, 0)[2]
+            said = process.communicate()[0].decode()
         print(json.dumps({"what": name, "seconds": round(time.monotonic() - began, 1),
-                          "cpu_seconds": round(usage.ru_utime + usage.ru_stime, 1), "peak_mib": usage.ru_maxrss // 1024,
+                          "cpu_seconds": round(usage.ru_utime + usage.ru_stime, 1), "peak_mib": peak_kib // 1024,
                           "requests": s3.requests - requests,
                           "file_mb": round(sum(size for _, _, size in s3.file_requests) / 1e6, 1)}), flush=True)
         return said

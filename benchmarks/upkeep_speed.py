@@ -11,6 +11,7 @@ the copy easy. The program is $TERCET, or else the release build.
 import argparse
 import json
 import shutil
+import subprocess
 import sys
 import tempfile
 import time
@@ -22,9 +23,10 @@ import redis
 from archive_speed import VALUE_BYTES, fill
 
 sys.path.append(str(Path(__file__).resolve().parent.parent / "tests"))
-from support.cluster import Cluster, wait_until  # noqa: E402
+from support.cluster import TERCET, Cluster, wait_until  # noqa: E402
 
 MERGE_NODES = 2
+SHARDS = 32
 SOURCE_CAP = "20MiB"
 
 
@@ -32,6 +34,17 @@ def seconds_of(cluster: Cluster, command: str) -> float:
     began = time.monotonic()
     cluster.run(command, timeout=None)
     return time.monotonic() - began
+
+
+def time_purge(cluster: Cluster) -> tuple[float, float]:
+    """The seconds until every shard is merged, and until the end."""
+    began, merged = time.monotonic(), []
+    with subprocess.Popen([TERCET, "purge", f"--dir={cluster.dir}"], stdout=subprocess.PIPE, text=True) as purge:
+        for line in purge.stdout or []:
+            if line.startswith((f"{SHARDS} of {SHARDS} ", "Purged.")):
+                merged.append(time.monotonic() - began)
+    assert purge.returncode == 0
+    return merged[0], merged[-1]
 
 
 def write_p99_ms(cluster: Cluster) -> float:
@@ -76,18 +89,22 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--dir", type=Path, required=True)
     parser.add_argument("--held-mb", type=int, default=2400)
+    parser.add_argument("--no-copy", action="store_true")
     options = parser.parse_args()
     count, share_mb = options.held_mb * 10**6 // VALUE_BYTES, options.held_mb / MERGE_NODES
     with (tempfile.TemporaryDirectory(dir=options.dir) as folder,
-          Cluster(Path(folder, "cluster"), {"hand_off_after": "2s"}, shards=32, gateway=1, merge=MERGE_NODES,
+          Cluster(Path(folder, "cluster"), {"hand_off_after": "2s"}, shards=SHARDS, gateway=1, merge=MERGE_NODES,
                   backup=6) as cluster):
         fill(cluster, count)
         figures: dict[str, Any] = {"verify_seconds": round(seconds_of(cluster, "verify"), 1)}
         client = redis.Redis(cluster.host, cluster.port)
         for number in range(0, count, 20):
             client.delete(f"{{m{number}}}")
-        figures["purge_mb_per_second_a_node"] = round(0.95 * share_mb / seconds_of(cluster, "purge"))
-        figures.update(catch_up(cluster))
+        merging, whole = time_purge(cluster)
+        figures["purge_seconds"] = {"merges": round(merging, 1), "rest": round(whole - merging, 1)}
+        figures["purge_mb_per_second_a_node"] = round(0.95 * share_mb / whole)
+        if not options.no_copy:
+            figures.update(catch_up(cluster))
     print(json.dumps(figures))
 
 

@@ -54,6 +54,16 @@ Result<> ShardImage::Load(const Repository& place, const Base& base) {
   return {};
 }
 
+uint64_t ShardImage::BytesToLoad(const Base& base, const Selection& selection) {
+  uint64_t bytes = 0;
+  if (selection.narrow()) {
+    for (const RunInfo& run : base.manifest.runs) bytes += run.table.bytes;
+  } else {
+    for (const ArchivedFile& file : base.files) bytes += file.info.bytes;
+  }
+  return bytes;
+}
+
 void ShardImage::BeginAfter(const Manifest& manifest) {
   covered_ = manifest.covered;
   time_ = manifest.logged();

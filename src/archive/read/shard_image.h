@@ -15,6 +15,7 @@ class ShardImage {
 
   // For a narrow selection the values stay in `place`, which must then outlive this, and only Scan can read them.
   Result<> Load(const Repository& place, const Base& base);
+  static uint64_t BytesToLoad(const Base& base, const Selection& selection);
   // In place of Load, for the log alone.
   void BeginAfter(const Manifest& manifest);
   Result<> Apply(std::string_view batch);

@@ -11,7 +11,7 @@ namespace {
 using TokenType = wire::Token::Type;
 
 // So many keys are read and then written together. It bounds the time between the two.
-constexpr size_t kKeysAtOnce = 2048;
+constexpr size_t kKeysAtOnce = 8192;
 
 // The row that a read gives at `now`.
 Row AsOf(const Row& row, UnixMs now) {
@@ -59,12 +59,13 @@ Result<> Undoer::Undo(std::span<const Mistake> batch, const WrittenSince& writte
     for (size_t first = 0; first < errands.size() && answered && !error_; first += kKeysAtOnce) {
       const auto some = std::span(errands).subspan(first, std::min(kKeysAtOnce, errands.size() - first));
       for (Errand& errand : some) Read(errand);
-      answered = cluster_.Await().and_then([&] {
+      // The writes go out with the next keys' reads.
+      answered = cluster_.Await().map([&] {
         const UnixMs now = TimeOfDayNow();
         for (Errand& errand : some) Decide(errand, (*written)[errand.number], now);
-        return cluster_.Await();
       });
     }
+    answered = cluster_.Await();
     const Result<> counted = CountSettled(errands);
     if (!answered || !counted) return answered ? counted : answered;
     if (!error_) break;
