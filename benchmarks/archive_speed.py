@@ -15,6 +15,7 @@ import shutil
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import redis
@@ -24,6 +25,7 @@ from support.cluster import Cluster  # noqa: E402
 from support.mock_s3 import MockS3  # noqa: E402
 
 VALUE_BYTES = 100_000
+SLOTS = 16384
 
 
 def fill(cluster: Cluster, count: int) -> None:
@@ -43,14 +45,17 @@ def main() -> None:
     parser.add_argument("--backups", type=int, default=2)
     parser.add_argument("--shards", type=int, default=8)
     parser.add_argument("--held-mb", type=int, default=2000)
+    parser.add_argument("--merge-nodes", type=int, default=2)
+    parser.add_argument("--commands", type=int, default=1, help="that share the restore")
     options = parser.parse_args()
     count = options.held_mb * 10**6 // VALUE_BYTES
     figures: dict[str, dict[str, float]] = {}
 
-    def measure(name: str, cluster: Cluster, *command: str) -> str:
+    def measure(name: str, cluster: Cluster, *commands: list[str]) -> str:
         s3.file_requests.clear()
         began, cpu = time.monotonic(), time.process_time()
-        said: str = cluster.run(*command, *s3.flags, timeout=None).stdout
+        with ThreadPoolExecutor() as threads:
+            said: str = "".join(threads.map(lambda each: cluster.run(*each, *s3.flags, timeout=None).stdout, commands))
         starts, ends, sizes = zip(*s3.file_requests)
         figures[name] = {"seconds": round(time.monotonic() - began, 1), "requests": len(sizes),
                          "mb_per_second": round(sum(sizes) / 1e6 / (max(ends) - min(starts))),
@@ -66,11 +71,14 @@ def main() -> None:
             with Cluster(Path(folder, "source"), {"hand_off_after": "2s"}, shards=options.shards, gateway=1,
                          backup=options.backups, **flags) as source:
                 fill(source, count)
-                measure("upload", source, "archive", "start", f"--to={s3.place}")
-                snapshot = measure("check", source, "snapshot", "create", f"--to={s3.place}").split()[-1]
+                measure("upload", source, ["archive", "start", f"--to={s3.place}"])
+                snapshot = measure("check", source, ["snapshot", "create", f"--to={s3.place}"]).split()[-1]
             shutil.rmtree(source.dir, ignore_errors=True)
-            with Cluster(Path(folder, "target"), shards=options.shards, merge=2, gateway=1) as target:
-                measure("restore", target, "restore", snapshot, f"--from={s3.place}")
+            with Cluster(Path(folder, "target"), shards=options.shards, merge=options.merge_nodes,
+                         gateway=1) as target:
+                slots = SLOTS // options.commands
+                measure("restore", target, *(["restore", snapshot, f"--from={s3.place}", f"--slots={n}-{n + slots - 1}"]
+                                             for n in range(0, SLOTS, slots)))
                 assert redis.Redis(target.host, target.port).dbsize() == count
     print(json.dumps({"backups": options.backups, **figures}))
 

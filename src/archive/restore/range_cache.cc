@@ -3,9 +3,9 @@
 namespace tercet::restore {
 namespace {
 
-// With the two ahead, a file comes from S3 at about 150 MB/s, and a merge node takes eight at once.
+// A range comes from S3 at about 50 MB/s. A shard loads one run at a time, so few files may be under way.
 constexpr uint64_t kRangeBytes = 4 * kMiB;
-constexpr uint64_t kRangesAhead = 2;
+constexpr uint64_t kRangesAhead = 8;
 constexpr uint64_t kMostRangeBytes = 256 * kMiB;
 // It outlasts a chunk's timeout, so that on a slow link the repeat finds its range.
 constexpr Duration kRangeKeptFor = 10s;
