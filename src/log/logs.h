@@ -31,21 +31,25 @@ class Logs {
   bool serves(ShardId shard) const { return context_.tracks[shard].serves(); }
   LogIndex last(ShardId shard) const { return context_.tracks[shard].last; }
   // As Sequencer::AppendWrites.
-  const Record& AppendWrites(ShardId shard, std::string_view batch, bool pack, std::string_view receipts) {
-    return sequencer_.AppendWrites(shard, batch, pack, receipts);
+  const Record& AppendWrites(ShardId shard, std::string_view batch, bool pack, std::string_view receipts,
+                             std::shared_ptr<const void> keeper = nullptr) {
+    return sequencer_.AppendWrites(shard, batch, pack, receipts, std::move(keeper));
   }
   // The records that `work` appends are synced at this pace, here and by their partners.
   template <class Work>
   void AtPace(SyncPace pace, const Work& work) {
     outbox_.SetPace(pace);
-    store_.wal().AtPace(pace, work);
+    store_.wal().AtPaceOf(context_.peers.self().node, pace, work);
     outbox_.SetPace(SyncPace::kNow);
   }
-  // Calls `visit` for each item, in groups for which all that an append needs has been fetched from memory together.
-  template <class Item, class ShardOf, class Visit>
-  void ForEachWarm(std::span<Item> items, const ShardOf& shard_of, const Visit& visit) {
-    const auto fetch = [&](const Item& item, int step) { Prefetch(shard_of(item), step); };
-    InStages(items, LogListener::kPrefetchSteps, fetch, visit);
+  // As Sequencer::InOrderOfFollowers.
+  std::span<const ShardId> InOrderOfFollowers(std::span<const ShardId> shards) {
+    return sequencer_.InOrderOfFollowers(shards);
+  }
+  // Brings what an append needs towards the processor, one pointer further with each step from 0.
+  void PrefetchForAppend(ShardId shard, int step) const {
+    if (step == 0) PrefetchBytes(&context_.tracks[shard], sizeof(LogProgress));
+    if (step < 2) store_.Prefetch(shard, step);
   }
 
   // Asks the shard's owner, as the map names it.
@@ -76,7 +80,6 @@ class Logs {
   }
 
  private:
-  void Prefetch(ShardId shard, int step) const;
   Leader* LeaderOf(const ReadIndex::Wait& wait);
   void OnFrame(const Process& from, const LogFrame& frame);
   void Tick();
