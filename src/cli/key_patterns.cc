@@ -11,30 +11,10 @@ namespace tercet::cli {
 namespace {
 
 Result<> CheckPattern(std::string_view pattern) {
-  const auto wrong = [pattern](std::string_view why) {
-    return Fail(Code::kInvalid, fmt::format("'{}' {}", Printable(pattern), why));
-  };
   if (pattern.empty()) return Fail(Code::kInvalid, "it is empty, as a shell's variable is if it is not set");
   if (pattern.size() > kMaxKeyBytes) return Fail(Code::kInvalid, "a pattern may be at most 4 KiB");
-  bool in_class = false;
-  for (size_t i = 0; i < pattern.size(); ++i) {
-    const std::string_view rest = pattern.substr(i);
-    if (rest == "\\") return wrong("ends in a backslash; write \\\\ for one");
-    if (rest.starts_with('\\')) {
-      ++i;
-    } else if (in_class) {
-      // SCAN takes that bracket for the end of a range.
-      if (rest.substr(1).starts_with("-]") && !rest.starts_with(']')) return wrong("has -]; write \\- for a hyphen");
-      in_class = !rest.starts_with(']');
-    } else if (rest.starts_with("[!")) {
-      return wrong("has [!, which a shell takes for 'none of'; write [^ for that, or [\\! for the mark itself");
-    } else if (rest.starts_with("[]") || rest.starts_with("[^]")) {
-      return wrong("has nothing between [ and ]; write \\[ and \\] for the brackets themselves");
-    } else {
-      in_class = rest.starts_with('[');
-    }
-  }
-  if (in_class) return wrong("has a [ with no ]; write \\[ for the bracket itself");
+  if (const std::string_view flaw = resp::FlawOfGlob(pattern); !flaw.empty())
+    return Fail(Code::kInvalid, fmt::format("'{}' {}", Printable(pattern), flaw));
   return {};
 }
 

@@ -123,19 +123,26 @@ std::shared_ptr<LocalFile> LocalStore::FindLocal(ShardId shard, FileId id) const
 std::vector<ShardId> LocalStore::Shards() const {
   std::vector<ShardId> shards;
   const std::lock_guard lock(mutex_);
-  for (const auto& [key, listing] : listings_) {
-    if ((shards.empty() || shards.back() != key.first) && !listing.empty()) shards.push_back(key.first);
+  for (auto at = listings_.begin(); at != listings_.end();) {
+    if (at->second.empty()) {
+      ++at;
+    } else {
+      shards.push_back(at->first.first);
+      at = listings_.upper_bound({shards.back(), {UINT64_MAX, UINT64_MAX}});
+    }
   }
   return shards;
 }
 
 std::vector<ShardId> LocalStore::DoubtedShards() const {
   std::vector<ShardId> shards;
-  const std::lock_guard lock(mutex_);
-  for (const auto& [key, listing] : listings_) {
-    if ((shards.empty() || shards.back() != key.first) && listing.kept && listing.kept->doubted()) {
-      shards.push_back(key.first);
-    }
+  // The loop needs the lock too, so it is never held for long.
+  for (const ShardId shard : Shards()) {
+    const auto doubted = [&](FileId id) {
+      const auto file = FindLocal(shard, id);
+      return file && file->doubted();
+    };
+    if (std::ranges::any_of(List(shard), doubted)) shards.push_back(shard);
   }
   return shards;
 }

@@ -48,7 +48,7 @@ class Holder::Impl {
         saved_(runtime, Refresher()),
         parts_{runtime,  settings_,          peers, map, store, room_, puller_, merges_, intake_, remote_, saved_,
                auditor_, std::move(on_tree), {}},
-        doubts_(runtime, *store, scrubber_, [this](ShardId shard) { return ManifestOf(shard); }),
+        doubts_(runtime, store, scrubber_, [this](ShardId shard) { return ManifestOf(shard); }),
         rounds_(runtime, store, settings.scrub_every,
                 {[this](ShardId shard) { return BeginScrub(shard); }, Refresher()}),
         ticker_(runtime, deep::kTick, [this] { Tick(); }) {
