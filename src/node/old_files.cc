@@ -49,6 +49,7 @@ Result<OldFiles::Listing> OldFiles::List(Disk& disk, Disk& log_disk, SegmentId l
   const Result<bool> has_move_note = HasMoveNote(disk);
   if (!has_move_note) return Fail(has_move_note.error());
   listing.has_move_note = *has_move_note;
+  if (listing.has_old_segment || listing.has_move_note) return listing;
   for (const char* folder : {kTopFolder, kDeepFolder}) {
     const Result<Texts> names = NamesIn(disk, folder);
     if (!names) return Fail(names.error());
@@ -77,7 +78,11 @@ void OldFiles::OnWorker(Work work, Done done) {
 
 PurgeStep OldFiles::Advance(const std::vector<ShardId>& shards) {
   if (listing_) Compare(*std::exchange(listing_, std::nullopt), shards);
-  if (working_ || step_ == PurgeStep::kDone) return step_;
+  if (!working_ && step_ != PurgeStep::kDone) Look();
+  return step_;
+}
+
+void OldFiles::Look() {
   if (passes_left_ > 0) {
     OnWorker([last = last_old_segment_](Disk& disk, Disk& log_disk) { return List(disk, log_disk, last); },
              [this](Listing listing) { listing_ = std::move(listing); });
@@ -87,36 +92,59 @@ PurgeStep OldFiles::Advance(const std::vector<ShardId>& shards) {
       step_ = PurgeStep::kDone;
     });
   }
-  return step_;
 }
 
+// With millions of files the sets would stop the loop for about a second, so it only says which files are clean now.
 void OldFiles::Compare(Listing listing, const std::vector<ShardId>& shards) {
   awaits_wal_folder_ = listing.has_move_note;
   if (listing.has_old_segment || listing.has_move_note) return;
   step_ = PurgeStep::kFiles;
-  if (awaited_.empty()) {
-    awaited_.swap(listing.files);
-  } else {
-    std::erase_if(awaited_, [&](const Name& name) { return !listing.files.contains(name); });
-  }
-  for (const ShardId shard : shards) ExcuseCleanFiles(shard, listing);
-  if (awaited_.empty()) --passes_left_;
+  working_ = true;
+  runtime_.Compute(
+      Pool::kCopy,
+      [awaited = std::exchange(awaited_, {}), listing = std::move(listing), clean = CleanRuns(shards)]() mutable {
+        return StillAwaited(std::move(awaited), std::move(listing), std::exchange(clean, {}));
+      },
+      life_.Bind([this](std::set<Name> awaited) {
+        awaited_ = std::move(awaited);
+        if (awaited_.empty()) --passes_left_;
+        Look();
+      }));
 }
 
-void OldFiles::ExcuseCleanFiles(ShardId shard, const Listing& listing) {
-  const auto excuse = [&](std::string_view folder, const RunInfo& run) {
-    for (const FileInfo& file : run.Files()) {
-      const auto end = awaited_.upper_bound({folder, shard, file.id, UINT64_MAX});
-      for (auto at = awaited_.lower_bound({folder, shard, file.id}); at != end;)
-        at = listing.drafts.contains(*at) ? std::next(at) : awaited_.erase(at);
+std::vector<OldFiles::Clean> OldFiles::CleanRuns(const std::vector<ShardId>& shards) const {
+  std::vector<Clean> clean;
+  for (const ShardId shard : shards) {
+    const auto add = [&](std::string_view folder, const RunInfo& run) {
+      const std::vector<FileInfo> files = run.Files();
+      clean.push_back({folder, shard, std::vector<FileId>(files.size())});
+      std::ranges::transform(files, clean.back().ids.begin(), &FileInfo::id);
+    };
+    if (const Manifest* manifest = role_.holder() != nullptr ? role_.holder()->FindManifest(shard) : nullptr) {
+      for (const RunInfo& run : manifest->runs) add(kDeepFolder, run);
     }
-  };
-  if (const Manifest* manifest = role_.holder() != nullptr ? role_.holder()->FindManifest(shard) : nullptr) {
-    for (const RunInfo& run : manifest->runs) excuse(kDeepFolder, run);
+    if (const Top* top = role_.FindTop(shard)) {
+      for (const auto& run : *top->runs()) add(kTopFolder, run->info());
+    }
   }
-  if (const Top* top = role_.FindTop(shard)) {
-    for (const auto& run : *top->runs()) excuse(kTopFolder, run->info());
+  return clean;
+}
+
+std::set<OldFiles::Name> OldFiles::StillAwaited(std::set<Name> awaited, Listing listing,
+                                                const std::vector<Clean>& clean) {
+  if (awaited.empty()) {
+    awaited.swap(listing.files);
+  } else {
+    std::erase_if(awaited, [&](const Name& name) { return !listing.files.contains(name); });
   }
+  for (const auto& [folder, shard, ids] : clean) {
+    for (const FileId id : ids) {
+      const auto end = awaited.upper_bound({folder, shard, id, UINT64_MAX});
+      for (auto at = awaited.lower_bound({folder, shard, id}); at != end;)
+        at = listing.drafts.contains(*at) ? std::next(at) : awaited.erase(at);
+    }
+  }
+  return awaited;
 }
 
 }  // namespace tercet

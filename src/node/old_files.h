@@ -40,10 +40,18 @@ class OldFiles {
     bool has_old_segment = false;
     bool has_move_note = false;
   };
+  // The files of one clean run.
+  struct Clean {
+    std::string_view folder;
+    ShardId shard = 0;
+    std::vector<FileId> ids;
+  };
 
   static Result<Listing> List(Disk& disk, Disk& log_disk, SegmentId last_old);
+  static std::set<Name> StillAwaited(std::set<Name> awaited, Listing listing, const std::vector<Clean>& clean);
+  std::vector<Clean> CleanRuns(const std::vector<ShardId>& shards) const;
   void Compare(Listing listing, const std::vector<ShardId>& shards);
-  void ExcuseCleanFiles(ShardId shard, const Listing& listing);
+  void Look();
   template <class Work, class Done>
   void OnWorker(Work work, Done done);
 
@@ -52,7 +60,7 @@ class OldFiles {
   const SegmentId last_old_segment_;
   PurgeStep step_ = PurgeStep::kSegments;
   int passes_left_ = 2;
-  std::set<Name> awaited_;  // Empty between two passes.
+  std::set<Name> awaited_;  // Empty between two passes, and while a worker has it.
   std::optional<Listing> listing_;
   bool working_ = false;
   bool awaits_wal_folder_ = false;
