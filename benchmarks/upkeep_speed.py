@@ -5,13 +5,13 @@
 
 The goals: a purge moves 150 MB/s on each merge node, and the copy gets three times one source's cap, while the p99 of
 writes at most doubles. A shard of under eight files does not fill a taker by itself, so --held-mb under 2400 makes
-the copy easy. The program is $TERCET, or else the release build.
+the copy easy. A purge takes about 9 s at least, so its rate grows with --held-mb.
+The program is $TERCET, or else the release build.
 """
 
 import argparse
 import json
 import shutil
-import subprocess
 import sys
 import tempfile
 import time
@@ -23,10 +23,9 @@ import redis
 from archive_speed import VALUE_BYTES, fill
 
 sys.path.append(str(Path(__file__).resolve().parent.parent / "tests"))
-from support.cluster import TERCET, Cluster, wait_until  # noqa: E402
+from support.cluster import Cluster, wait_until  # noqa: E402
 
 MERGE_NODES = 2
-SHARDS = 32
 SOURCE_CAP = "20MiB"
 
 
@@ -34,17 +33,6 @@ def seconds_of(cluster: Cluster, command: str) -> float:
     began = time.monotonic()
     cluster.run(command, timeout=None)
     return time.monotonic() - began
-
-
-def time_purge(cluster: Cluster) -> tuple[float, float]:
-    """The seconds until every shard is merged, and until the end."""
-    began, merged = time.monotonic(), []
-    with subprocess.Popen([TERCET, "purge", f"--dir={cluster.dir}"], stdout=subprocess.PIPE, text=True) as purge:
-        for line in purge.stdout or []:
-            if line.startswith((f"{SHARDS} of {SHARDS} ", "Purged.")):
-                merged.append(time.monotonic() - began)
-    assert purge.returncode == 0
-    return merged[0], merged[-1]
 
 
 def write_p99_ms(cluster: Cluster) -> float:
@@ -93,16 +81,14 @@ def main() -> None:
     options = parser.parse_args()
     count, share_mb = options.held_mb * 10**6 // VALUE_BYTES, options.held_mb / MERGE_NODES
     with (tempfile.TemporaryDirectory(dir=options.dir) as folder,
-          Cluster(Path(folder, "cluster"), {"hand_off_after": "2s"}, shards=SHARDS, gateway=1, merge=MERGE_NODES,
+          Cluster(Path(folder, "cluster"), {"hand_off_after": "2s"}, shards=32, gateway=1, merge=MERGE_NODES,
                   backup=6) as cluster):
         fill(cluster, count)
         figures: dict[str, Any] = {"verify_seconds": round(seconds_of(cluster, "verify"), 1)}
         client = redis.Redis(cluster.host, cluster.port)
         for number in range(0, count, 20):
             client.delete(f"{{m{number}}}")
-        merging, whole = time_purge(cluster)
-        figures["purge_seconds"] = {"merges": round(merging, 1), "rest": round(whole - merging, 1)}
-        figures["purge_mb_per_second_a_node"] = round(0.95 * share_mb / whole)
+        figures["purge_mb_per_second_a_node"] = round(0.95 * share_mb / seconds_of(cluster, "purge"))
         if not options.no_copy:
             figures.update(catch_up(cluster))
     print(json.dumps(figures))

@@ -19,6 +19,24 @@ At 20 TB the check would take four days. Retention keeps one, so it deleted the 
 
 Each row is the gain of one change below. The uploads were timed with six streams and parts of 16 MiB. They now have twelve and 8 MiB, which has not been timed on a quiet machine. More than two backups were not timed, but 64 shards were shipped evenly by two and by four.
 
+## The missed goals, measured again
+
+Local trials with 2,400 MB, on 32 cores at a load of 50 to 90, each run once and not alternately. The benchmark now prints how many requests were under way, and the mock's own CPU.
+
+| MB/s | Shards | Before | After | Change |
+|---|---|---|---|---|
+| Upload, for each of two backups | 8 | 168 (with 3,000 MB), 229 | 367 | Only the mock |
+| The same | 32 | | 303, 308, 315 | |
+| Upload, for each of four | 32 | | 187 | |
+| Check, for each of two; of four | 32 | | 412 to 435; 376 | |
+| Restore to two merge nodes | 8 | 617 (with 3,000 MB), 659 | 728 | Eight ranges ahead, and not two |
+| Restore to four | 32 | | 828, 991, 992 | |
+| The same, by two commands with `--slots` | 32 | | 850 | |
+
+We had blamed the uploads on hashing, which takes 26 ms of a part's 150. But a request took 166 ms where the mock should have taken 80: it joined an object's parts under the lock that every request needs. With four backups the mock is the limit again, at 3.4 s of CPU in 3.2 s of uploads, so growth past 750 MB/s in all is not shown.
+
+A restore is faster with more merge nodes and shards, and no faster with a second command. So here the command is not the limit. We think that each merge node's `LinkWindow` is, since it shrinks when pings are late, as they are on a busy machine. That was not checked. Past the command's link, only commands on several machines can help.
+
 ## Uploads
 
 | Option | |
@@ -49,7 +67,7 @@ While the abort of one upload hangs, that backup begins no other. With the mock,
 
 ## Restores
 
-The command reads ranges of 4 MiB, and two ahead, within 256 MiB. Ranges of 8 MiB would halve the files that fit. When the room is full it reads chunks one by one, and evicts nothing that is in use.
+The command reads ranges of 4 MiB, and eight ahead, within 256 MiB. Ranges of 8 MiB would halve the files that fit. When the room is full it reads chunks one by one, and evicts nothing that is in use.
 Every byte still passes through the command's machine, so **a restore does not grow with the nodes** beyond that machine's link. Merge nodes would have to read the place themselves, and so have its credentials.
 
 ## Other stores

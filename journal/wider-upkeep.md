@@ -26,6 +26,25 @@ In memory, 2,400 MB on eight holders took 0.8 s and 800 MB had taken 0.3, which 
 A purge's merges kept the pace that spreads ordinary merges out, which on a quiet cluster is at its floor. While one runs, only `merge_bytes_per_second` and the spare disk now bound the node's merges.
 The whole command went from 32, 32 and 33 MB/s a merge node to 142, 134 and 138, against a goal of 150. That counts the seconds that its other steps take. Writers' latency beside such a purge was not measured.
 
+That rate was mostly fixed time. In local trials on a busy machine, one each, 570, 1,140 and 1,710 MB a node took 9.0, 9.3 and 9.3 s, which is 63, 123 and 185 MB/s. So the goal is met from about 1,400 MB a node, in memory, and the limit of the merges themselves was not reached.
+
+## Turns of the loop
+
+`benchmarks/many_files.py` runs a [build with a file for each value](patches/a-file-for-each-value.patch). Holders took in only 700 to 1,800 files a second, so **2 million were never reached**. We held the total near 57,000, and varied the shards. A turn that is as long with 256 small shards as with 8 of full size works through all files, and would be 35 times as long at 2 million.
+
+| Longest turn on a holder, in ms of CPU, one run each | 8 shards | 256 shards | 256, after the changes |
+|---|---|---|---|
+| Small hand-offs | 5 | Under 5 | 8 |
+| `verify` | 19 | 6 | 9 |
+| Repair of one file | 19 | 12 | Under 5 |
+| Purge of one key | 21 | 22 | 5 |
+| A backup's restart | 13 | 7 | 6 |
+| The same, on a write node | 13 | 14 | 8 |
+
+The machine was busy, and turns of up to 10 ms came in any phase. Two steps plainly grew with all files. Any damage made the loop look at each file for a doubt, and a purge compared its listings there. Workers now do both. A purge still copies each file's id on the loop.
+
+Still open: after a restart, owners send all their manifests at once, and the holder takes them as they come. By the table that may take some hundreds of milliseconds at 2 million files. The merge node had one turn of 51 ms while eight shards were filled, with hundreds of files in each hand-off. And the purge of one key took 38 s in each run, for a reason that we did not find.
+
 ## A stall that is not explained
 
 Before these changes, the runbook's test of adding nodes once timed out and once stalled for 70 s, on a machine with over five

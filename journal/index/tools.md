@@ -24,6 +24,7 @@ of the code.
 | [The load generator: checking every answer at full speed](../load-generator.md) | decision | current |
 | [The rename to the field's words](../names.md) | decision | current |
 | [What the compiler can give](../optimized-packages.md) | decision | current |
+| [A rollback that keeps later writes](../rollback.md) | decision | current |
 | [The rollout mix in the load generator](../rollout-mix.md) | decision | current |
 | [The port is the unit's instance](../service-units.md) | decision | current |
 | [A manual of a third of the length](../short-manual.md) | decision | current |

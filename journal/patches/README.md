@@ -9,6 +9,7 @@ Begin a new patch with a line such as `Base: 016d6a7b. Result: No gain.`, and na
 
 | Patch | Base | Result | Pages |
 |---|---|---|---|
+| [a-file-for-each-value](a-file-for-each-value.patch) | 2b83c9dd | A build for benchmarks/many_files.py, with a file for each value and a log of long turns. | [Catching up, verifying and purging at size](../wider-upkeep.md) |
 | [admin-key](admin-key.patch) | a7198d5a | Set aside: nodes beside a controller would have had the key too. | [R48, R49, R50. The runbook's deployment was open to its network](../bugs/R48-R49-R50-a-deployment-open-to-its-network.md) |
 | [after-0.2.0-speed-work](after-0.2.0-speed-work.patch) | 3ad31f78 | Set aside, and later ported in parts. | [R10. A wrong answer that only the work that was set aside had fixed](../bugs/R10-the-fix-that-was-set-aside.md); [R19, H23, R37, R56. What the speed work's bugs mean for this code](../bugs/R19-R37-R56-the-speed-work-that-was-set-aside.md); [Merges at an even pace](../even-merges.md) |
 | [after-0.4.0](after-0.4.0.patch) | 72d5279e | Never passed CI. Its manual was ported. | [The work after 0.4.0 that was set aside](../after-0.4.0.md); [A gateway packs pipelines onto few threads](../gateway-threads.md); [A manual of a third of the length](../short-manual.md) |

@@ -48,7 +48,7 @@ archive::Selection SelectionOf(std::vector<std::string> patterns, Slots slots) {
   }
   archive::Selection selection{RangeOfPrefix(shared), slots};
   if (TagOf(shared) && slots.Has(shared)) selection.slots = {SlotOf(shared), SlotOf(shared)};
-  if (Contains(patterns, std::string(shared) + '*')) return selection;
+  if (std::ranges::count(patterns, std::string(shared) + '*') > 0) return selection;
   selection.matches = [patterns = std::move(patterns)](std::string_view key) {
     return std::ranges::any_of(patterns, [key](const std::string& each) { return resp::GlobMatches(each, key); });
   };

@@ -370,7 +370,7 @@ def test_export_and_delete_take_a_pattern() -> None:
             assert "has a [ with no ]" in refusal(*command, "--dir=cluster", "--match=*[")
             assert "no key matches" in cluster.run(*command, "--match=lp:09").stderr
         assert "--prefix or --match" in refusal("delete", "--dir=cluster")
-        halves = [cluster.run("delete", "--match=*:lp:09", f"--slots={slots}").stdout for slots in ("0-8000", "0-16383")]
+        halves = [cluster.run("delete", "--match=*:lp:09", f"--slots=0-{last}").stdout for last in (8000, 16383)]
         deleted = [int(said.split()[-1][:-1]) for said in halves]
         assert all(deleted) and sum(deleted) == 200
         assert sorted(exported("--dir=cluster")) == sorted(key for key in rows if not key.endswith("lp:09"))

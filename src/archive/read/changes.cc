@@ -178,7 +178,8 @@ Result<std::vector<Changes::Origin>> Changes::FindBefore(std::span<Change> chang
     });
     if (!states) return Fail(states.error());
     for (size_t i = first, next = 0; i < end; ++i) {
-      if (origins[i].in_log || !(origins[i].in_base = std::move((*states)[next++]))) continue;
+      if (!origins[i].in_log) origins[i].in_base = std::move((*states)[next++]);
+      if (!origins[i].in_base) continue;
       Result<Row> row = origins[i].in_base->Describe();
       if (!row) return Fail(row.error());
       changes[i].before = std::move(*row);

@@ -1,0 +1,64 @@
+# A rollback that keeps later writes
+
+Area: tools. Kind: decision. State: current.
+
+## The problem
+
+No form of `import` undid a bad rollout. By default and with `--missing` it changed nothing. With `--overwrite` it destroyed later writes, left the keys that the rollout had created, and lowered versions, so that redelivered bad messages won again.
+
+## What names the keys
+
+| Option | |
+|---|---|
+| Build each shard at both seconds, compare, and send `SET old IFEQ bad` | The first plan, and wrong. It undoes a later write of the same bytes, a later version or expiry, and the deletion of a key that was created again. It also reads every table twice |
+| Read the log from the base before `--to` to the archive's end | Chosen. The writes of the period are the keys, those after it are the keys to leave, and a shard with none needs no base |
+
+The price is that the archive must be on, with no hole since `--to`. A switch to do without was not built: it would be the first plan under the name of a rollback.
+
+One walk serves all shards, so each log object is read once. What matches goes to three scratch images for each shard, which share 96 MiB of buffers. The walk goes by record indexes, so it crosses from one chain to the next.
+
+## The last seconds
+
+The archive ends two or three seconds ago. Before each batch the command reads on until the log is past its own start and at most 10 s old. It then reads the key's value, version and expiry, and writes on condition of the value. A refused write goes through all of that again, which is why it does not use `transfer::Writes`: that would repeat it up to a minute later, unchecked.
+
+Two writes stay invisible. A `DEL` of an absent key logs nothing. A write that keeps the value is missed if it comes after the log's end, or after the read if it changes the version or expiry.
+
+| To close the second | Only reasoned |
+|---|---|
+| `WATCH`, wait until the archive has passed that moment, and `EXEC` | Exact, but a connection watches one slot, and a round takes 4 s. All slots would take 512 connections for two minutes, and millions of watches would evict those of real clients |
+| Read the log afterwards, and redo what was undone | The wrong value is served meanwhile, and a kill loses the repair |
+| A write on condition that the key is unwritten since a log index | Exact, but tables keep no index for a key, so it is a new stored form |
+
+A second run finds its own writes in the log. It tells them by the value, and counts them as back already. `--until now` is refused, since a second run would take the corrections between the two for the mistake.
+
+We had not foreseen three things. A rollout that sets a short expiry leaves no `bad` to compare with, so such a key gets `NX`. Another cluster's archive passes every condition for a deleted key, so `INFO tercet` now has the cluster's id. And `--skipped $UNSET --dry-run` took `--dry-run` for the file, so no flag takes another's name as its value.
+
+## What it reads of a base
+
+| Option | |
+|---|---|
+| Copy the tables, and the value files that are needed | A shard of 30 TB has gigabytes of tables, and one value costs a file of 60 MB |
+| Search the tables where they lie, and read values by range | Chosen. All keys of a batch go down a table's three levels together, and neighbours within 512 KiB share a request |
+
+Each block and value has its own checksum, so nothing goes unverified. An export by prefix or pattern must scan the tables, so it copies those, and reads only its values by range.
+
+## Figures
+
+Local trials with `benchmarks/rollback_speed.py`, one run each, on 32 cores at a load of 60 to 90. There are 256 shards and 1.2 million keys, with 300 MB of large values. The mock of S3 takes 30 ms and gives a stream 90 MB/s. Nothing larger was run.
+
+| | Folder | S3 | Of the bases |
+|---|---|---|---|
+| Rollback of 10 keys | 1.4 s | 2.5 s | 0.9 MB |
+| Rollback of 300,000 | 16 s | 19 s, in 96 MiB | 114 MB |
+| Export of 300,000 by pattern, a shard at a time | 1.7 s | 24 s | 111 MB |
+| The same, with small shards copied side by side | | 6.0 s | 111 MB |
+
+The export was the worst gap, at 1,680 requests one after another. A large rollback waits for the cluster, and uses 3 or 4 s of CPU itself:
+
+| For 8,192 keys, in a trace of 100,000 from a folder | Limit | Measured |
+|---|---|---|
+| The log and the bases | One pass | About 60 ms |
+| Three reads of each | One connection's pipeline | 110 to 170 ms |
+| The conditional writes | The same | 80 to 110 ms |
+
+We expected larger rounds, and writes that overlap the next reads, to help. They gained nothing that this machine could show: 18.6 s before, and 19.7 s after. `--slots` gives more connections.
