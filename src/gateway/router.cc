@@ -10,18 +10,12 @@ namespace {
 constexpr Duration kShunned = 1s;
 // A node that gathers a scan keeps two links to every owner. So all gateways ask the nodes of the same few shards.
 constexpr uint64_t kGatherers = 4;
-constexpr uint8_t kBackupFlags = link::kFromBackup | link::kLocal;
 
 }  // namespace
 
 ShardId Router::ShardOf(const PendingRequest& pending) const {
   if (pending.slot == link::kNoSlot) return *pending.question->shard;
   return tercet::ShardOf(pending.slot, context_.routing_table.shard_count());
-}
-
-Router::Route Router::To(NodeId node, uint8_t flags, uint64_t mark) {
-  NodeRoute& way = link_pool_->WayTo(node);
-  return {way.Want(), flags, mark, &way};
 }
 
 Router::Route Router::Choose(const PendingRequest& pending, Link* busy) {
@@ -43,11 +37,9 @@ Router::Route Router::ToShard(const PendingRequest& pending, ShardId shard) {
     if (const std::optional<Route> route = ToBackup(pending, shard)) return *route;
     if (client_.backups_only()) return {};
   }
-  const resp::SlotTable::Shard& entry = context_.routing_table.slot_table().shards[shard];
-  if (entry.epoch == Epoch()) return {};
   // An owner of an earlier epoch can't know what a later one did with the write.
-  if (pending.in_doubt && entry.epoch.number < pending.mark) return {};
-  return To(entry.owner, pending.flags & ~kBackupFlags, entry.epoch.number);
+  if (pending.in_doubt && context_.routing_table.slot_table().shards[shard].epoch.number < pending.mark) return {};
+  return ToOwner(shard, pending.flags);
 }
 
 std::optional<Router::Route> Router::ToBackup(const PendingRequest& pending, ShardId shard) {
@@ -60,9 +52,10 @@ std::optional<Router::Route> Router::ToBackup(const PendingRequest& pending, Sha
   const bool local = !anywhere && (pending.flags & link::kLocal) != 0 && positions.Covers(shard, since);
   const auto flags = static_cast<uint8_t>(local ? pending.flags : pending.flags & ~link::kLocal);
   const std::vector<NodeId>& readers = context_.routing_table.slot_table().shards[shard].readers;
+  // The first costs the cluster least, and a thin stream of reads can't overload it.
+  const uint64_t first = backup_turn_ + ((pending.flags & link::kUnhurried) != 0 ? 0 : session_ + shard);
   for (size_t i = 0; i < readers.size(); ++i) {
-    const resp::SlotTable::Node* node =
-        context_.routing_table.Find(readers[(session_ + shard + backup_turn_ + i) % readers.size()]);
+    const resp::SlotTable::Node* node = context_.routing_table.Find(readers[(first + i) % readers.size()]);
     if (node == nullptr || !node->up) continue;
     const Route route = To(node->id, flags, local ? positions.Highest(shard) : 0);
     if (route.link != nullptr || route.awaited->promising()) return route;
