@@ -5,6 +5,7 @@ import os
 import shutil
 import socket
 import subprocess
+import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -23,6 +24,9 @@ from support.mock_s3 import MockS3
 LATER = 4_000_000_000_000
 LARGE = os.urandom(20_000)
 PACKED = b"a value that compresses " * 2000
+PRINT_PEAK_KIB = """import resource, subprocess, sys
+subprocess.run(sys.argv[1:], check=True)
+print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss, file=sys.stderr)"""
 
 
 @pytest.fixture(autouse=True)
@@ -239,6 +243,26 @@ def test_it_goes_on_after_a_kill_and_through_a_failover_and_a_resize() -> None:
         assert sorted(read("left.jsonl")) == sorted(keys[::1000])
         assert values(cluster, keys) == [key.encode() if i % 1000 else b"bad" for i, key in enumerate(keys)]
         assert not list(Path().glob("tercet-scratch-*"))
+
+
+def test_its_memory_does_not_grow_with_the_values() -> None:
+    def write(keys: list[str], filler: bytes) -> None:
+        for key in keys:
+            set_all(cluster, [key], key.encode() + filler)
+
+    old, keys = os.urandom(2**20), [f"m{number}" for number in range(300)]
+    with new_cluster() as cluster:
+        write(keys[:200], old)
+        settle(cluster)
+        cluster.run("archive", "start", "--to=history")
+        write(keys[200:], old)
+        to = next_second()
+        write(keys[::3], old[::-1])
+        set_all(cluster, keys[1::3] + keys[2::3], "bad")
+        done = cluster.run("rollback", "--from=history", f"--to={to}", f"--until={next_second()}", "--match=m*",
+                           launcher=[sys.executable, "-c", PRINT_PEAK_KIB])
+        assert done.stdout == counts(300, 0) and int(done.stderr.split()[-1]) < 300 * 1024
+        assert all(values(cluster, [key]) == [key.encode() + old] for key in keys)
 
 
 def test_a_mistyped_command_names_the_cause_and_changes_nothing() -> None:
