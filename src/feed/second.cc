@@ -211,6 +211,7 @@ class Search {
     if (!fresh) return Fail(fresh.error());
     if ((*fresh)->latest().id != latest.id) {
       std::vector<ShardId> all;
+      all.reserve(progress_.awaited.size());
       for (const auto& [each, pieces] : progress_.awaited) all.push_back(each);
       return Refresh(all);
     }
@@ -242,6 +243,12 @@ class Search {
 };
 
 }  // namespace
+
+bool AddPieces(std::span<const Second::Shard> shards, Source::Batch& batch) {
+  return std::ranges::all_of(shards, [&batch](const Second::Shard& shard) {
+    return std::ranges::all_of(shard.pieces, [&batch](const Piece& piece) { return batch.Add(piece); });
+  });
+}
 
 Shared<Second> FindSecond(const Source& source, RestorePoint point, ShardRange shards, Duration age) {
   const Shared<Progress> progress = Search(source, point, shards).Run(age);
