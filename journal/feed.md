@@ -73,7 +73,7 @@ The mock shares one Python interpreter with the readers, which may be what holds
 | Each further filtered reader | One expansion | 0.08 µs |
 | A reader of all | Copies of each value | 0.7 to 0.9 µs |
 
-The process took at most 365 MiB.
+The process took at most 365 MiB. With 1,500 clients that asked and never read, it took 540 MiB, and a filtered reader beside them still got every change, at 0.56 million a second.
 
 ## How the tests were seen to fail
 
