@@ -73,6 +73,8 @@ struct Context {
   // Reused by every command.
   Words words;
   std::vector<Mutation> mutations;
+  // The commands that are dispatched together share one reading of the clock. It is cleared before them.
+  TimeOfDay time_of_input;
 
   LogIndex Acknowledged(Slot slot) const {
     const ShardId shard = ShardOf(slot, topology.shard_count());

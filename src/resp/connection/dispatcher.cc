@@ -131,8 +131,9 @@ bool Dispatcher::TryExpiringSet(const Command& command, Args args, Slot slot) {
   }
   const std::optional<Expiry> expiry = form && count ? Expiry::Of(*form, *count) : std::nullopt;
   if (!expiry) return false;
-  if (!now_.known()) now_ = context_.backend.Time().value_or(TimeOfDay());
-  if (!now_.known() || expiry->IsOver(now_) || !expiry->Deadline(now_)) return false;
+  TimeOfDay& now = context_.time_of_input;
+  if (!now.known()) now = context_.backend.Time().value_or(TimeOfDay());
+  if (!now.known() || expiry->IsOver(now) || !expiry->Deadline(now)) return false;
   mutation.expires_at = static_cast<UnixMs>(expiry->ms);
   mutation.from_now = expiry->relative;
   return mutation.version ? pipeline_.TryWriteIfNewer(slot, mutation, client_.protocol)

@@ -21,8 +21,6 @@ class Dispatcher final : public Intake {
         client_(client),
         pipeline_(pipeline) {}
 
-  // More commands have arrived. They share one reading of the clock.
-  void OnInput() { now_ = {}; }
   // Returns false, having done nothing, for a write while the backend is not accepting any.
   [[nodiscard]] bool Dispatch(Args args);
   // Takes note of a command that the caller refuses. `args` may be empty.
@@ -61,7 +59,6 @@ class Dispatcher final : public Intake {
   Pipeline& pipeline_;
   std::shared_ptr<KeyJob> transaction_;
   Charge queued_;
-  TimeOfDay now_;
   bool named_library_ = false;
   bool lacked_room_ = false;
   bool asking_ = false;  // ASKING came before this command or transaction.

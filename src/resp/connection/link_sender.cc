@@ -81,6 +81,7 @@ void Sender::Forget(uint32_t remote_session) {
 size_t Sender::OnInput(const Bytes& input) {
   silent_ticks_ = 0;
   input_.Clear();
+  context_.time_of_input = {};
   size_t consumed = std::min(skip_bytes_, input.size());
   skip_bytes_ -= consumed;
   const size_t share = context_.door.Share(kBytesPerTurn);

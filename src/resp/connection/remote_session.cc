@@ -156,7 +156,6 @@ void RemoteSession::Start(const Header& header, std::optional<std::string_view> 
   }
   pipeline_.set_reply_room(size_t{1} << header.room);
   pipeline_.set_write_id({sender_.name(), header.number});
-  dispatcher_.OnInput();
 
   Fate fate{Fate::Kind::kNotApplied};
   uint8_t flags = 0;
@@ -230,6 +229,7 @@ void RemoteSession::Step() {
   sender_.FlushReplies();
   dispatcher_.meter().OnReplies(pipeline_.replies_given());
   orphaned_ &= !pipeline_.empty();
+  context_.time_of_input = {};
   for (; !backlog_.empty() && CanStart(backlog_.front().header, backlog_.front().view()); DropFirstWaiting()) {
     Start(backlog_.front().header, backlog_.front().view());
   }

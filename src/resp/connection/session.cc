@@ -61,7 +61,7 @@ size_t Session::OnInput(const Bytes& input) {
 
 size_t Session::Consume(std::string_view input) {
   input_.Clear();
-  dispatcher_.OnInput();
+  context_.time_of_input = {};
   const size_t overdue = queue_.Overdue(input.size(), {!pipeline_.empty(), dispatcher_.only_loads()});
   const size_t share = context_.door.Share(kBytesPerTurn);
   size_t consumed = 0;
