@@ -55,13 +55,14 @@ def main() -> None:
         s3.file_requests.clear()
         began, cpu = time.monotonic(), time.process_time()
         with ThreadPoolExecutor() as threads:
-            said = "".join(threads.map(lambda each: cluster.run(*each, *s3.flags, timeout=None).stdout, commands))
+            runs = [threads.submit(cluster.run, *command, *s3.flags, timeout=None) for command in commands]
+        said = "".join(run.result().stdout for run in runs)
         starts, ends, sizes = zip(*s3.file_requests)
         figures[name] = {"seconds": round(time.monotonic() - began, 1), "requests": len(sizes),
                          "mb_per_second": round(sum(sizes) / 1e6 / (max(ends) - min(starts))),
                          "streams": round((sum(ends) - sum(starts)) / (max(ends) - min(starts)), 1),
                          "mock_cpu_seconds": round(time.process_time() - cpu, 1)}
-        return str(said)
+        return said
 
     with tempfile.TemporaryDirectory(dir=options.dir) as folder:
         os.chdir(folder)
