@@ -49,18 +49,19 @@ def feed(flags: list[str]) -> Iterator[int]:
 
 
 def replies(port: int, stream: str, first: int, end: int) -> Iterator[bytearray]:
-    """Those that have the seconds from `first` and before `end`. The last may have some more."""
-    last, second = f"{first}000".encode(), first
+    """Those with the seconds from `first` and before `end`. It asks for the next before it gives one."""
+    xread, second = b"XREAD BLOCK 0 STREAMS %s %%s\r\n" % stream.encode(), first
     with socket.create_connection(("127.0.0.1", port)) as connection:
+        connection.sendall(xread % str(first * 1000).encode())
         while second < end:
-            connection.sendall(b"XREAD BLOCK 0 STREAMS %s %s\r\n" % (stream.encode(), last))
             reply = bytearray(connection.recv(1 << 20))
             connection.sendall(b"PING\r\n")
             while not reply.endswith(b"\r\n+PONG\r\n"):
                 reply += connection.recv(1 << 20) or sys.exit("the feed closed the connection")
             op = reply.rfind(b"$2\r\nop\r\n")
             found = ID.search(reply, max(op - 64, 0), op) or sys.exit(reply.decode())
-            last, second = bytes(found[1]), int(found[2]) // 1000
+            second = int(found[2]) // 1000
+            connection.sendall(xread % found[1])
             yield reply
 
 
@@ -117,9 +118,9 @@ def measure(options: argparse.Namespace, stack: ExitStack) -> None:
             everything = threads.submit(count_changes, port, "changes", first, end)
             delays = time_probes(port, first, end)
             load.join()
-            print(f"live, beside a reader of all {everything.result()} changes: {len(delays)} of {sent.result()} probes,"
-                  f" after {delays[len(delays) // 2]:.2f} s at the median and {delays[len(delays) * 99 // 100]:.2f} s"
-                  " at p99")
+            median, p99 = delays[len(delays) // 2], delays[len(delays) * 99 // 100]
+            print(f"live, beside a reader of all {everything.result()} changes: {len(delays)} of {sent.result()} "
+                  f"probes, after {median:.2f} s at the median and {p99:.2f} s at p99")
     run_backlog(options, flags, first, end)
 
 

@@ -149,14 +149,13 @@ void RemoteSession::Start(const Header& header, std::optional<std::string_view> 
   if (pipeline_.empty()) pipeline_.OnCaughtUp();
   if (client_.permit != sender_.permit()) client_.permit = sender_.permit();
   client_.protocol = (header.flags & kResp3) != 0 ? Protocol::kResp3 : Protocol::kResp2;
-  client_.read_mode = {.from_backup = (header.flags & kFromBackup) != 0};
+  client_.read_mode = {.from_backup = (header.flags & kFromBackup) != 0, .unhurried = (header.flags & kUnhurried) != 0};
   if ((header.flags & kLocal) != 0) {
     client_.read_mode.local_since = Instant();
     client_.read_mode.at_least = header.mark;
   }
   pipeline_.set_reply_room(size_t{1} << header.room);
   pipeline_.set_write_id({sender_.name(), header.number});
-  dispatcher_.OnInput();
 
   Fate fate{Fate::Kind::kNotApplied};
   uint8_t flags = 0;
@@ -230,6 +229,7 @@ void RemoteSession::Step() {
   sender_.FlushReplies();
   dispatcher_.meter().OnReplies(pipeline_.replies_given());
   orphaned_ &= !pipeline_.empty();
+  context_.time_of_input = {};
   for (; !backlog_.empty() && CanStart(backlog_.front().header, backlog_.front().view()); DropFirstWaiting()) {
     Start(backlog_.front().header, backlog_.front().view());
   }
