@@ -26,7 +26,7 @@ The rule takes one owner in eight, and none if the others' loops would then be o
 
 Two first versions failed tests. One blamed a loop that was late with work among peers that lagged by 100 ms, so the peers must now lag by under 50. The other gave shards back in a calm spell of 6 s, so the probes must be calm for 30.
 
-The floors were read off that run's status records. The tests replay figures of that size on stand-in nodes. **It has not run on real machines.** A weak merge node or backup is still only named.
+The floors were read off that run's status records. The tests replay figures of that size on stand-in nodes. [Its first run on real machines](stolen-time.md) made the machine the unit, and added stolen time.
 
 ## On real processes
 
