@@ -379,12 +379,14 @@ ReliefFacts SlowNodeDetector::FactsOf(const Patient& patient, const Norm& norm, 
     }
   }
   if (Harms(facts.wait, facts.usual_wait)) {
-    chart.harmed_for += elapsed;
+    // A commit is reported only when it ends, and its client was harmed for all that time.
+    chart.harmed_for = std::max(chart.harmed_for + elapsed, FromMicroseconds(node.report.load.commit_p99_us));
     // A link's part of the wait shows only once it has lasted for that long.
     if (chart.diagnosis.link_stands_out && facts.slowness.cause == HealthFault::kSlowLink)
       chart.harmed_for = std::max(chart.harmed_for, kProbesLag + kStandsOutFor);
     chart.harmed_at = now;
-  } else if (now - chart.harmed_at > kSpellGap) {
+  } else if (now - chart.harmed_at > kSpellGap && !(facts.slowness && Harms(facts.wait))) {
+    // A spell has not ended just because the peers wait too, perhaps for this node's votes.
     chart.harmed_for = {};
   }
   facts.harmed_for = detector_.Choked(node.id()) ? Duration::max() : chart.harmed_for;
