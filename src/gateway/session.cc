@@ -217,7 +217,7 @@ size_t Session::Consume(const Bytes& input) {
       // Waiting for room could deadlock, with the memory full of halves of commands.
       context_.runtime.Count("gateway.request_refused");
       dispatcher_.BarEverySlot(kRequestsFull);
-      Refuse(kRequestsFull);
+      Refuse(rest, kRequestsFull);
       consumed_ += parser_.Abandon();
       continue;
     } else if (parsed.kind == resp::Parsed::Kind::kIncomplete) {
@@ -228,7 +228,7 @@ size_t Session::Consume(const Bytes& input) {
     } else if (parsed.kind != resp::Parsed::Kind::kNothing) {
       closing_ = parsed.kind == resp::Parsed::Kind::kBroken;
       context_.runtime.Count(closing_ ? "gateway.client_protocol_error" : "gateway.request_too_large");
-      Refuse(parsed.error);
+      Refuse(rest, parsed.error);
     }
     consumed_ += parsed.size;
   }
@@ -320,9 +320,9 @@ void Session::YieldIfLong() {
   }));
 }
 
-void Session::Refuse(std::string_view error) {
+void Session::Refuse(std::string_view unread, std::string_view error) {
+  dispatcher_.SkipUnread(unread);
   if (!dropping_) return dispatcher_.Refuse(error);
-  dispatcher_.Skip({});
   ++dropped_;
   context_.switchboard.Wake(id_);
 }

@@ -58,7 +58,7 @@ class Session final : StreamHandler {
   ConnectionTracker::Flow flow() const;
   // Returns false if the command must wait.
   bool Run(std::string_view text, const Bytes& input);
-  void Refuse(std::string_view error);
+  void Refuse(std::string_view unread, std::string_view error);
   // The rest of a refused command must be skipped by the process that has seen its start.
   bool releasing() const { return may_leave_ && !parser_.skipping(); }
   bool MustWait() {

@@ -1,11 +1,13 @@
 """Requests that are far larger than usual are served or refused, and disturb nothing."""
 
 import socket
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import redis
 
+from known.wire import Link, encode
 from support.cluster import Cluster
 
 MOST_KEYS = 65_536
@@ -44,6 +46,22 @@ def test_commands_of_very_many_keys_cause_no_failover(cluster, address):
         assert set(pool.map(lambda _: call(address, b"EXISTS", MOST_KEYS), range(16))) == {b":32768\r\n"}
     assert call(address, b"DEL", MOST_KEYS) == b":32768\r\n"
     assert epochs() == before
+
+
+@pytest.mark.parametrize("gateway", [0, 1])
+def test_an_exec_that_is_too_large_to_read_ends_its_transaction(tmp_path, gateway):
+    """Otherwise the next user of a pooled connection would read QUEUED as a value."""
+    too_large = [("IFEQ", "k", bytes(17 << 20)), ("IFNE", "k", bytes(13 << 20)) * 5, ("NX", "k") * (MOST_KEYS + 1)]
+    with Cluster(tmp_path / "cluster", shards=4, write=1, gateway=gateway) as one, Link((one.host, one.port)) as link:
+        link.call("SET", "k", "old")
+        for conditions in too_large:
+            assert link.pipeline([("MULTI",), ("SET", "k", "new")]) == ["OK", "QUEUED"]
+            count, rest = encode("exec", *conditions).split(b"$", 1)
+            link.socket.sendall(count)
+            time.sleep(0.1)  # So that the name arrives later.
+            link.socket.sendall(b"$" + rest)
+            assert "at most" in link.reply()
+            assert link.call("GET", "k") == b"old"
 
 
 def test_a_pipeline_that_is_all_sent_before_a_reply_is_read(address):

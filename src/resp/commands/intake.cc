@@ -8,6 +8,7 @@
 #include "base/slot.h"
 #include "resp/commands/conditions.h"
 #include "resp/protocol/bounds.h"
+#include "resp/protocol/parser.h"
 
 namespace tercet::resp {
 namespace {
@@ -121,6 +122,8 @@ void Intake::Skip(Args args) {
   if (verb == Verb::kMulti) multi_.emplace();
   SpoilTransaction();
 }
+
+void Intake::SkipUnread(std::string_view input) { BeginsExec(input) ? EndTransaction() : SpoilTransaction(); }
 
 // An EXEC ends its transaction even if it is refused itself.
 void Intake::Reject(const Command& command, std::string_view error) {

@@ -31,6 +31,8 @@ class Intake {
   void Refuse(std::string_view error);
   // Takes note of a command that the caller refuses, so that no part of its transaction is run. `args` may be empty.
   void Skip(Args args);
+  // The same for a command that is too large to be read, and is at the start of `input`.
+  void SkipUnread(std::string_view input);
 
   // It must hear of the replies that the client is given.
   Meter& meter() { return meter_; }

@@ -96,7 +96,7 @@ size_t Session::Consume(std::string_view input) {
       if (client_.quit || guard_.ends_after_next_command()) EndInput();
       if (stranger && client_.permit) stream_->Trust();
     } else if (parsed.kind == Parsed::Kind::kIncomplete) {
-      const size_t abandoned = AwaitRest(parsed.size);
+      const size_t abandoned = AwaitRest(input.substr(consumed), parsed.size);
       if (abandoned == 0 && !input_ended_) return consumed;
       if (abandoned == 0) break;
       consumed += abandoned;
@@ -104,7 +104,7 @@ size_t Session::Consume(std::string_view input) {
     } else if (parsed.kind != Parsed::Kind::kNothing) {
       const bool broken = parsed.kind == Parsed::Kind::kBroken;
       context_.runtime.Count(broken ? "resp.protocol_error" : "resp.request_too_large");
-      Refuse(parsed.error);
+      Refuse(input.substr(consumed), parsed.error);
       if (broken) EndInput();
     }
     consumed += parsed.size;
@@ -115,7 +115,10 @@ size_t Session::Consume(std::string_view input) {
   return consumed;
 }
 
-void Session::Refuse(std::string_view error) { dropping() ? Drop({}) : dispatcher_.Refuse(error); }
+void Session::Refuse(std::string_view unread, std::string_view error) {
+  dispatcher_.SkipUnread(unread);
+  dropping() ? Drop({}) : dispatcher_.Refuse(error);
+}
 
 void Session::Drop(Args args) {
   dispatcher_.Drop(args);
@@ -193,11 +196,11 @@ void Session::WatchMap(Instant until) {
   }));
 }
 
-size_t Session::AwaitRest(size_t size) {
+size_t Session::AwaitRest(std::string_view unread, size_t size) {
   // Waiting for room could deadlock, with the memory full of halves of commands.
   if (!context_.RequestFits(size) && parser_.can_abandon()) {
     context_.runtime.Count("resp.request_refused");
-    Refuse(kRequestsFull);
+    Refuse(unread, kRequestsFull);
     return parser_.Abandon();
   }
   input_.Set(context_.request_bytes, size);

@@ -57,12 +57,12 @@ class Session final : public StreamHandler, public Occupant {
     return pipeline_.empty() && (!stream_ || (dropped_ == 0 && stream_->queued_bytes() == 0));
   }
   size_t Consume(std::string_view input);
-  void Refuse(std::string_view error);
+  void Refuse(std::string_view unread, std::string_view error);
   void Drop(Args args);
   // Returns whether it wrote anything.
   bool AnswerDropped();
   // Makes room for a command that is `size` bytes or more. Returns the bytes to consume if it is refused instead.
-  size_t AwaitRest(size_t size);
+  size_t AwaitRest(std::string_view unread, size_t size);
   void Yield();
   // Yields until it has passed, and calls `enter` then.
   void WaitAt(Turnstile& turnstile, Task enter);

@@ -8,6 +8,7 @@
 #include "base/prefetch.h"
 #include "base/units.h"
 #include "resp/protocol/bounds.h"
+#include "resp/protocol/text.h"
 
 namespace tercet::resp {
 namespace {
@@ -19,6 +20,7 @@ constexpr size_t kMaxInlineBytes = 64 * kKiB;
 constexpr size_t kMaxUntrustedBytes = 16 * kKiB;
 constexpr size_t kMaxLengthDigits = 10;
 constexpr size_t kAheadBytes = 512;
+constexpr std::string_view kExecWord = "$4\r\nexec\r\n";
 
 constexpr Parsed kBadCount{Kind::kBroken, 0, "ERR Protocol error: invalid multibulk length"};
 constexpr Parsed kBadLength{Kind::kBroken, 0, "ERR Protocol error: invalid bulk length"};
@@ -89,6 +91,13 @@ bool TakeWord(std::string_view& line, std::string& out) {
 
 }  // namespace
 
+bool BeginsExec(std::string_view input) {
+  size_t position = 0;
+  size_t words = 0;
+  return ReadAnyHeader(input, '*', position, words) == Header::kRead &&
+         Is(input.substr(position, kExecWord.size()), kExecWord);
+}
+
 Parsed Parser::Next(std::string_view input, bool trusted, Words& words) {
   if (skip_bytes_ > 0 || skip_args_ > 0) return Skip(input);
   words.args.clear();
@@ -120,7 +129,10 @@ Parsed Parser::NextArray(std::string_view input, bool trusted, Words& words) {
     if (header == Header::kBad) return kBadCount;
     if (header == Header::kIncomplete) return {Kind::kIncomplete, input.size() + 1};
     if (left == 0 || negative) return {Kind::kNothing, position};
-    if (left > kMaxArgs) return refuse(position, kTooManyKeys);
+    if (left > kMaxArgs) {
+      const bool lacks_name = trusted && input.size() < position + kExecWord.size();  // For BeginsExec.
+      return lacks_name ? Parsed{Kind::kIncomplete, input.size() + 1} : refuse(position, kTooManyKeys);
+    }
   }
   const size_t max_bytes = trusted ? kMaxRequestBytes : kMaxUntrustedBytes;
   for (; left > 0; --left) {

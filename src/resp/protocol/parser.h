@@ -30,6 +30,9 @@ struct Parsed {
   std::string_view error;  // The reply for kRefused and kBroken.
 };
 
+// Whether the command that was refused or abandoned at the start of `input` is an EXEC.
+bool BeginsExec(std::string_view input);
+
 // Cuts one connection's input into commands, in place. Its work is linear in the input, however that is divided.
 class Parser {
  public:
