@@ -61,16 +61,15 @@ class Link final : StreamHandler {
   }
 
   // The reply to one that is `awaited` is read as soon as it comes. Requires: it is ready.
-  void Send(const link::Header& header, const Bytes& body, std::string_view tail, Urgency urgency, bool awaited) {
+  void Send(link::Header header, const Bytes& body, std::string_view tail, Urgency urgency, bool awaited) {
     Pace(urgency, awaited);
-    Count(awaited);
+    Count(header, awaited);
     output_->Add(header, body, tail);
   }
   // The same for a small one of the thread's present RequestRun.
-  [[gnu::always_inline]] void SendInRun(const link::Header& header, std::string_view body, Urgency urgency,
-                                        bool awaited) {
+  [[gnu::always_inline]] void SendInRun(link::Header header, std::string_view body, Urgency urgency, bool awaited) {
     if (run_ != context_.runs) Pace(urgency, awaited);
-    Count(awaited);
+    Count(header, awaited);
     output_->AddSmall(header, body);
   }
   bool read_in_rounds() const { return rounds_.holds(context_.now); }
@@ -104,7 +103,8 @@ class Link final : StreamHandler {
   void End(Ending ending, std::string error);
   void Hail(bool wants_slot_table);
   void TellSettled();
-  void Count(bool awaited) {
+  void Count(link::Header& header, bool awaited) {
+    header.flags |= read_in_rounds() ? link::kCanWait : 0;
     ++requests_;
     awaited_ += awaited ? 1 : 0;
   }

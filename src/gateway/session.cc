@@ -363,8 +363,9 @@ void Session::JudgeLoad() {
 void Session::JoinOrLeaveRounds() {
   const Instant now = context_.now;
   const bool patient = context_.streaming && pace_.patient(now);
-  const bool only_writes =
-      dispatcher_.writes_in_a_row() >= kWritesOfAWriter && now - context_.off_beat_at >= kStreamLingers;
+  // A crowd's clients send too seldom to pay for joining, and their loop rests anyway.
+  const bool only_writes = dispatcher_.writes_in_a_row() >= kWritesOfAWriter &&
+                           now - context_.off_beat_at >= kStreamLingers && context_.lone_requests < kClientsOfACrowd;
   if (input_.bytes() > kSmallBytes || !(patient || only_writes)) {
     rounds_.Leave(*stream_);
   } else if (patient || dispatcher_.idle()) {

@@ -29,6 +29,7 @@ void Sender::Attach(std::unique_ptr<Stream> stream, uint64_t generation, SharedP
   Detach();
   ++context_.connections;
   stream_ = std::move(stream);
+  outbox_.emplace(context_.runtime, *stream_, output_, context_.reply_bytes);
   generation_ = generation;
   permit_ = std::move(permit);
   address_ = stream_->remote();
@@ -52,6 +53,8 @@ void Sender::Detach() {
   if (!stream_) return;
   --context_.connections;
   card_.Withdraw();
+  outbox_->Flush();
+  outbox_.reset();
   stream_.reset();
   life_.Reset();
   queue_.Clear();
@@ -178,29 +181,12 @@ bool Sender::TellSlotTable(const Hail& hail) {
   return true;
 }
 
-uint64_t Sender::Reply(Header header, resp::Reply* reply, std::string_view plain) {
+uint64_t Sender::Reply(Header header, resp::Reply* reply, std::string_view plain, LinkReplies::Place place) {
   header.size = static_cast<uint32_t>(reply != nullptr ? reply->size() : plain.size());
   header.number = links_.time();
-  Buffer& frames = links_.gathered_replies();
-  frames.Append(RawBytes(header));
-  if (reply == nullptr) {
-    if (!plain.empty()) frames.Append(plain);
-    if (frames.size() >= kSmallBytes) FlushReplies();
-  } else {
-    FlushReplies();
-    std::move(*reply).WriteTo(*stream_);
-    output_.Set(context_.reply_bytes, stream_->queued_bytes());
-  }
+  outbox_->Add(header, reply, plain, place);
   context_.bytes_passed += header.size;
   return ++replies_;
-}
-
-void Sender::FlushReplies() {
-  Buffer& frames = links_.gathered_replies();
-  if (frames.empty()) return;
-  stream_->Write(frames.view());
-  frames.Clear();
-  output_.Set(context_.reply_bytes, stream_->queued_bytes());
 }
 
 void Sender::Tick() {
@@ -208,6 +194,7 @@ void Sender::Tick() {
   // Whatever makes output also counts it, or follows input.
   if (silent_ticks_ == 0 || replies_at_tick_ != replies_ || output_.bytes() > 0)
     output_.Set(context_.reply_bytes, stream_->queued_bytes());
+  if (replies_at_tick_ == replies_) outbox_->Shrink();
   const bool busy = requests_ > replies_ || input_.bytes() > 0 || skip_bytes_ > 0;
   // A request that has stopped halfway gets no beats, so that the gateway sees a link that is broken one way.
   const bool moving = requests_ > replies_ || silent_ticks_ == 0;

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "resp/connection/context.h"
+#include "resp/connection/link_replies.h"
 #include "resp/link/messages.h"
 #include "resp/link/tenures.h"
 #include "runtime/schedule.h"
@@ -44,10 +45,9 @@ class Sender final : StreamHandler {
   uint64_t replies_heard() const { return replies_heard_; }
   bool has_room_to_wait() const;
   void ChargeWaiting(int64_t bytes);
+  LinkReplies::Place OnBegun(const Header& request) { return outbox_->OnRequest(request); }
   // The body is `reply` if there is one. Returns how many replies the link has carried.
-  uint64_t Reply(Header header, resp::Reply* reply, std::string_view plain);
-  // Call it after the last Reply of a step.
-  void FlushReplies();
+  uint64_t Reply(Header header, resp::Reply* reply, std::string_view plain, LinkReplies::Place place);
   void Forget(uint32_t remote_session);
 
  private:
@@ -84,6 +84,7 @@ class Sender final : StreamHandler {
   AdmissionQueue::Queue queue_{context_.door};  // It refuses nothing, since a gateway has a door of its own.
   Charge input_;
   Charge output_;
+  std::optional<LinkReplies> outbox_;  // While there is a stream.
   uint32_t silent_ticks_ = 0;
   uint64_t edition_told_ = 0;  // Of the slot table. Zero if none was.
   uint64_t replies_at_tick_ = 0;

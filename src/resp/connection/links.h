@@ -5,7 +5,6 @@
 #include <memory>
 #include <vector>
 
-#include "base/buffer.h"
 #include "resp/commands/keyless.h"
 #include "resp/connection/context.h"
 #include "resp/connection/known_gateways.h"
@@ -38,8 +37,6 @@ class Links {
   Tenures& tenures() { return tenures_; }
   KnownGateways& gateways() { return gateways_; }
   SlotTableSource& slot_table() { return slot_table_; }
-  // Small replies are gathered here during one step of a remote session. It is empty otherwise.
-  Buffer& gathered_replies() { return gathered_replies_; }
   // As in Moment, at the last tick.
   uint32_t time() const { return time_; }
 
@@ -56,7 +53,6 @@ class Links {
   std::map<std::pair<uint64_t, std::vector<std::string>>, Sender> senders_;  // By their ids and logins.
   std::list<Tunnel> tunnels_;
   SlotTableSource slot_table_{map_, context_.options.self};
-  Buffer gathered_replies_;
   uint32_t time_ = 0;
   std::optional<Ticker> ticker_;  // One for all senders, so that they share a wake-up.
 };

@@ -192,7 +192,8 @@ void RemoteSession::Start(const Header& header, std::optional<std::string_view> 
   const bool logged = writes && pipeline_.NewestIsWrite();
   // With no receipt, it is run again if its reply is lost. So the lane's later writes wait until that is heard.
   if (writes && !logged && fate.kind != Fate::Kind::kApplied) pipeline_.fence().Raise(header.slot, false);
-  awaited_.push_back({pipeline_.commands_taken() - 1, header.sequence, header.slot, header.room, logged, flags});
+  awaited_.push_back({pipeline_.commands_taken() - 1, sender_.OnBegun(header), header.sequence, header.slot,
+                      header.room, logged, flags});
 }
 
 void RemoteSession::Answer(Job* job, std::string_view plain, LogIndex position) {
@@ -221,13 +222,12 @@ void RemoteSession::Answer(Job* job, std::string_view plain, LogIndex position) 
   } else {
     header.mark = position;
   }
-  last_reply_ = sender_.Reply(header, job != nullptr ? &job->reply : nullptr, plain);
+  last_reply_ = sender_.Reply(header, job != nullptr ? &job->reply : nullptr, plain, awaited.place);
 }
 
 void RemoteSession::Step() {
   pipeline_.Advance(!orphaned_,
                     [this](Job* job, std::string_view plain, LogIndex position) { Answer(job, plain, position); });
-  sender_.FlushReplies();
   dispatcher_.meter().OnReplies(pipeline_.replies_given());
   orphaned_ &= !pipeline_.empty();
   for (; !backlog_.empty() && CanStart(backlog_.front().header, backlog_.front().view()); DropFirstWaiting()) {

@@ -3,6 +3,7 @@
 #include "base/buffer.h"
 #include "base/ring.h"
 #include "resp/connection/dispatcher.h"
+#include "resp/connection/link_replies.h"
 #include "resp/connection/occupant.h"
 #include "resp/connection/pipeline.h"
 #include "resp/link/messages.h"
@@ -40,6 +41,7 @@ class RemoteSession final : public Occupant {
   };
   struct Awaited {
     uint64_t command = 0;  // Its last, as the pipeline counts them.
+    LinkReplies::Place place;
     uint16_t sequence = 0;
     Slot slot = 0;
     uint8_t room = 0;

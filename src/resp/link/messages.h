@@ -85,6 +85,7 @@ enum Flag : uint8_t {
   kAgain = 32,
   kNeverApplied = 64,  // Of the refusal of such a write: no earlier sending was applied, or can be.
   kOffBeat = 128,      // Of the reply to a write: its node does not now hold a thin stream of writes until the beat.
+  kCanWait = 128,      // Of a request: its reply may briefly wait for those before it. Older nodes ignore that.
 };
 
 // The only flag of a kSettled.

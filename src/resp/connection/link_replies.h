@@ -1,0 +1,93 @@
+#pragma once
+
+#include <array>
+#include <cstring>
+
+#include "base/buffer.h"
+#include "resp/link/messages.h"
+#include "runtime/schedule.h"
+
+namespace tercet::resp::link {
+
+// The replies that a node has yet to give one link's stream. They leave in order.
+//
+// A flush commits in as many steps as its owner has standbys, and each step frees a few replies of every link. But a
+// client gets its replies in order, so they are of little use to it while earlier ones are missing. Hence replies to
+// requests that `kCanWait` are held while they leave a gap among those of their kind, for 2 ms at most. Any other reply
+// leaves in its turn of the loop, with all that are held. See journal/gateway-rounds.md.
+class LinkReplies {
+ public:
+  // A request's place among those that can wait.
+  struct Place {
+    uint32_t number = 0;
+    bool can_wait = false;
+    bool writes = false;
+  };
+
+  // What the stream has queued is counted in `output` and `total_bytes`.
+  LinkReplies(Runtime& runtime, Stream& stream, Charge& output, size_t& total_bytes)
+      : runtime_(runtime), stream_(stream), output_(output), total_bytes_(total_bytes), at_turn_end_(runtime, [this] {
+          OnTurnEnd();
+        }) {}
+
+  // Each request that has begun must get one reply.
+  Place OnRequest(const Header& request) {
+    const bool writes = (request.flags & kWrites) != 0;
+    return (request.flags & kCanWait) != 0 ? Place{++tallies_[writes].begun, true, writes} : Place();
+  }
+
+  // The body is `reply` if there is one.
+  void Add(const Header& header, Reply* reply, std::string_view plain, Place place) {
+    std::memcpy(frames_.Room(sizeof(header)), &header, sizeof(header));
+    frames_.Advance(sizeof(header));
+    if (reply != nullptr) {
+      AddBody(*reply, place);
+    } else if (!plain.empty()) {
+      frames_.Append(plain);
+    }
+    if (place.can_wait) tallies_[place.writes].OnReply(place.number);
+    due_ |= !place.can_wait;
+    if (frames_.size() >= kSmallBytes) Spill();
+    at_turn_end_.Request();
+  }
+
+  void Flush();
+  // Call it when the link has been quiet for a while. Thousands may be.
+  void Shrink() {
+    if (frames_.empty()) frames_ = {};
+  }
+
+ private:
+  // The counts may wrap.
+  struct Tally {
+    void OnReply(uint32_t number) {
+      ++answered;
+      if (static_cast<int32_t>(number - highest) > 0) highest = number;
+      held = true;
+    }
+    bool closes_gaps() const { return held && answered == highest; }
+
+    uint32_t begun = 0;
+    uint32_t answered = 0;
+    uint32_t highest = 0;  // Of those.
+    bool held = false;     // Some of their replies are.
+  };
+
+  void AddBody(Reply& reply, Place place);
+  // A packet will leave in this turn, so the rest need not wait.
+  void Spill();
+  void OnTurnEnd();
+
+  Runtime& runtime_;
+  Stream& stream_;
+  Charge& output_;
+  size_t& total_bytes_;
+  Buffer frames_;
+  std::array<Tally, 2> tallies_;  // Of reads, and of writes.
+  bool due_ = false;
+  bool holding_ = false;
+  Deferred at_turn_end_;
+  Lifetime hold_;
+};
+
+}  // namespace tercet::resp::link
