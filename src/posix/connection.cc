@@ -112,9 +112,9 @@ void Connection::Attach(Fd socket, std::unique_ptr<Transport> transport) {
 
 void Connection::Adopt(LooseSocket loose) {
   if (!loose.input.empty()) input_.Inherit(Bytes(std::move(loose.input)));
-  undrained_ = !loose.output.empty();
-  if (undrained_) output_.AppendShared(Bytes(std::move(loose.output)));
-  Attach(std::move(loose.socket), std::make_unique<Transport>());
+  undrained_ = !loose.output.empty() || (loose.tls && loose.tls->held_output() > 0);
+  if (!loose.output.empty()) output_.AppendShared(Bytes(std::move(loose.output)));
+  Attach(std::move(loose.socket), loose.tls ? std::move(loose.tls) : std::make_unique<Transport>());
 }
 
 bool Connection::IsPlain(const Stream& stream) {
@@ -122,7 +122,10 @@ bool Connection::IsPlain(const Stream& stream) {
   return transport != nullptr && typeid(*transport) == typeid(Transport);
 }
 
-bool Connection::CanLoosen(const Stream& stream) { return IsPlain(stream) && !Handle::Of(stream).send_error_; }
+bool Connection::CanLoosen(const Stream& stream) {
+  const Connection& self = Handle::Of(stream);
+  return self.transport_ && !self.send_error_;
+}
 
 bool Connection::HasInput(const Stream& stream) {
   const Connection& self = Handle::Of(stream);
@@ -145,6 +148,7 @@ std::optional<LooseSocket> Connection::Loosen(std::unique_ptr<Stream> stream) {
   for (OutputQueue& output = self.output_; !output.empty(); output.Drop(output.front().size())) {
     loose.output += output.front();
   }
+  if (!IsPlain(*stream)) loose.tls = std::move(self.transport_);
   return loose;
 }
 

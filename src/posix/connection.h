@@ -37,7 +37,7 @@ class Connection final : public EventLoop::Watcher, public std::enable_shared_fr
   std::unique_ptr<Stream> MakeStream();
   // Starts to use a connected socket.
   void Attach(Fd socket, std::unique_ptr<Transport> transport);
-  // The same for a plain socket that may have been in use.
+  // The same for a socket that may have been in use.
   void Adopt(LooseSocket loose);
   // Whether the stream, which must be a connection's, has no TLS, so that it can go on in another process.
   static bool IsPlain(const Stream& stream);
@@ -49,7 +49,7 @@ class Connection final : public EventLoop::Watcher, public std::enable_shared_fr
   static int SocketOf(const Stream& stream);
   // `task` runs if the connection fails, while it still has its socket. It may be null.
   static void BeforeFailure(const Stream& stream, Task task);
-  // Ends a plain stream, and leaves its socket open. Empty if the connection has failed.
+  // Ends a stream, and leaves its socket open. Empty if the connection has failed.
   static std::optional<LooseSocket> Loosen(std::unique_ptr<Stream> stream);
   // Closes the socket. The handler hears of it in a task of its own.
   void Fail(Error why);

@@ -59,7 +59,8 @@ Result<std::unique_ptr<Listener>> TcpNetwork::AcceptFrom(Fd listening, Callback<
 
 std::unique_ptr<Stream> TcpNetwork::Adopt(LooseSocket loose, bool secure) {
   const auto connection = std::make_shared<Connection>(connections_, loose.remote, &strangers_);
-  if (secure && tls_) {
+  if (loose.tls) loose.tls->MoveTo(runtime_);
+  if (secure && tls_ && !loose.tls) {
     auto transport = AcceptTls(runtime_, *tls_, loose.socket.get(), !connections_.read_room);
     connection->Hold(
         handshakes_.Accept(std::move(loose.socket), std::move(transport), loose.remote.host, Attacher(*connection)));

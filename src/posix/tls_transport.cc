@@ -54,7 +54,7 @@ std::string_view HintForPlainText(std::string_view input) {
 class TlsTransport final : public Transport {
  public:
   TlsTransport(Runtime& runtime, const TlsContext& context, int socket)
-      : runtime_(runtime), ssl_(SSL_new(context.get()), SSL_free) {
+      : runtime_(&runtime), ssl_(SSL_new(context.get()), SSL_free) {
     TERCET_CHECK(ssl_ != nullptr);
     BIO* input = BIO_new_socket(socket, BIO_NOCLOSE);
     SSL_set_bio(ssl_.get(), input, NewQueueBio(encrypted_));
@@ -151,13 +151,14 @@ class TlsTransport final : public Transport {
   void EndOutput() override {
     if (writable()) SSL_shutdown(ssl_.get());
   }
+  void MoveTo(Runtime& runtime) override { runtime_ = &runtime; }
 
  private:
   bool writable() const { return SSL_is_init_finished(ssl_.get()) == 1 && (!end_ || end_->has_value()); }
 
   // Only the loop may count.
   void CountEvent() {
-    if (event_ != nullptr) runtime_.Count(std::exchange(event_, nullptr));
+    if (event_ != nullptr) runtime_->Count(std::exchange(event_, nullptr));
   }
 
   // Each counts as empty until its data is read.
@@ -225,7 +226,7 @@ class TlsTransport final : public Transport {
     return {Code::kInvalid, "TLS failed: " + cause};
   }
 
-  Runtime& runtime_;
+  Runtime* runtime_;
   OutputQueue encrypted_;
   std::unique_ptr<SSL, decltype(&SSL_free)> ssl_;
   std::optional<Result<>> end_;  // How the input ended. Reported after the bytes that came before.

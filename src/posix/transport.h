@@ -5,6 +5,10 @@
 #include "base/result.h"
 #include "posix/output_queue.h"
 
+namespace tercet {
+class Runtime;
+}
+
 namespace tercet::posix {
 
 // Moves one stream's bytes through a non-blocking socket. This is plain TCP; TLS overrides it.
@@ -34,6 +38,8 @@ class Transport {
   virtual size_t held_output() const { return 0; }
   // Says that no more output will be queued.
   virtual void EndOutput() {}
+  // Says that the loop of another runtime makes all calls from now on.
+  virtual void MoveTo(Runtime& /*runtime*/) {}
 };
 
 }  // namespace tercet::posix

@@ -4,6 +4,7 @@
 #include "base/hash.h"
 #include "gateway/pacing.h"
 #include "gateway/routing_table.h"
+#include "resp/connection/link_replies.h"
 #include "whole/harness/gateway_script.h"
 
 namespace tercet::whole::gateway_links_test {
@@ -49,6 +50,55 @@ TEST_F(GatewayLinks, AChangeOfTheMapComesAsAStep) {
   ASSERT_TRUE(world.RunUntil([&] { return gateway.counter("gateway.chart_fetched") > fetched; }, 30s));
   EXPECT_LT(gateway.counter("gateway.slot_table_bytes") - bytes, whole / 10);
   UseEveryShard();
+}
+
+// A node's end of a link, with three writes that can wait.
+class HeldReplies : public GatewayScript, Stream {
+ protected:
+  using Place = resp::link::LinkReplies::Place;
+
+  Place Begin(uint8_t flags) { return replies_.OnRequest({.flags = flags}); }
+  // Returns how many replies have left after `time`.
+  size_t Answer(Place place, Duration time = 1us) {
+    replies_.Add({.kind = resp::link::Kind::kReply}, nullptr, "", place);
+    world.RunFor(time);
+    return written_ / sizeof(resp::link::Header);
+  }
+
+ private:
+  void SetHandler(StreamHandler* /*handler*/) override {}
+  void Write(std::string_view bytes) override { written_ += bytes.size(); }
+  void WriteShared(Bytes bytes) override { written_ += bytes.size(); }
+  size_t queued_bytes() const override { return 0; }
+  size_t undelivered_bytes() const override { return 0; }
+  size_t bytes_in_window() const override { return 0; }
+  void PauseInput(bool /*paused*/) override {}
+  void Expect(size_t /*bytes*/) override {}
+  Address remote() const override { return {}; }
+  Address local() const override { return {}; }
+
+  size_t written_ = 0;
+  size_t charged_ = 0;
+  resp::Charge charge_;
+  resp::link::LinkReplies replies_{gateway.runtime(), *this, charge_, charged_};
+
+ protected:
+  const Place first = Begin(resp::link::kWrites | resp::link::kCanWait);
+  const Place second = Begin(resp::link::kWrites | resp::link::kCanWait);
+  const Place third = Begin(resp::link::kWrites | resp::link::kCanWait);
+};
+
+TEST_F(HeldReplies, LeaveTogetherOnceTheyHaveNoGap) {
+  EXPECT_EQ(Answer(third, 500us), 0U);
+  EXPECT_EQ(Answer(first, 500us), 0U);
+  EXPECT_EQ(Answer(second, 500us), 3U);
+}
+
+TEST_F(HeldReplies, DoNotWaitLongForAGap) { EXPECT_EQ(Answer(third, 2500us), 1U); }
+
+TEST_F(HeldReplies, NeverHoldUpAClientThatWaits) {
+  EXPECT_EQ(Answer(third, 500us), 0U);
+  EXPECT_EQ(Answer(Begin(resp::link::kWrites), 500us), 2U);
 }
 
 // A new node has taken the only shard, and the gateway knows that.

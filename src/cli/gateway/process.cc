@@ -205,7 +205,7 @@ class Process {
   // A client that comes from the predecessor may have to go straight on to the successor.
   void Place(Lane::Client client) {
     ++moves_;
-    if (successor_ && successor_->open()) {
+    if (successor_ && successor_->open() && !client.socket.tls) {
       client.moved.reset();
       return successor_->Give(std::move(client));
     }
