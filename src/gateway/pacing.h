@@ -71,7 +71,9 @@ class ClientPace {
   }
 
   // Whether it can wait for rounds.
-  bool patient(Instant now) const { return now < overlaps_until_ && now >= eager_until_; }
+  bool patient(Instant now) const { return now < overlaps_until_ && !eager(now); }
+  // Whether it sends batch upon batch.
+  bool eager(Instant now) const { return now < eager_until_; }
   // A client's reads are few for each packet, and have no beat to meet.
   Duration period(Instant now) const { return now < writes_until_ ? kFlushBeat : 2 * kFlushBeat; }
   bool pipelines(Instant now) const { return now < pipelines_until_; }

@@ -447,10 +447,13 @@ void RequestQueue::Advance(Stream* output, bool news) {
 }
 
 bool RequestQueue::AwaitsRestOfRound() {
-  if (!context_.streaming || !patient_ || empty() || At(head_).state != State::kDone) return false;
+  if (empty() || At(head_).state != State::kDone) return false;
   const PendingRequest& first = At(head_);
+  const bool in_rounds = context_.streaming && patient_;
+  if (!in_rounds && !(eager_ && first.sort == PendingRequest::Sort::kRead)) return false;
+  const Duration gap = in_rounds ? kRoundGap : 1ns;
   for (uint64_t next = head_ + 1;; ++next) {
-    if (next == tail_ || At(next).sent - first.sent >= kRoundGap) return false;
+    if (next == tail_ || At(next).sent - first.sent >= gap) return false;
     if (At(next).state == State::kDone) continue;
     if (At(next).state != State::kSent || At(next).sort != first.sort) return false;
     break;

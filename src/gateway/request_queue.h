@@ -85,9 +85,10 @@ class RequestQueue {
   void BeginPipeline(bool whole) { whole_from_ = whole ? tail_ : kNone; }
   // The client streams, so no nil is kept that EarlierNils finds harmless.
   void NoteStream() { streams_ = true; }
-  // Whether the client can wait for rounds, and whether its present input was read in one.
-  void SetPace(bool patient, bool in_round) {
-    patient_ = patient;
+  // `in_round` says that the client's present input was read in one.
+  void SetPace(const ClientPace& pace, bool in_round) {
+    patient_ = pace.patient(context_.now);
+    eager_ = pace.eager(context_.now);
     in_round_ = in_round;
   }
   // For the order that has just been added.
@@ -205,7 +206,8 @@ class RequestQueue {
   void Send(uint64_t sequence, const Router::Route& route, bool leads);
   void Uncramp();
   // A stream's replies keep their order, so the first owners to answer a round's requests free only a few of them.
-  // Those are not worth a packet, and briefly wait for the rest.
+  // Those are not worth a packet, and briefly wait for the rest. So do those to a batch of reads, or its client would
+  // send ever smaller batches.
   bool AwaitsRestOfRound();
   void Deliver(Stream* output);
   // Gives the first replies, as far as they need no care.
@@ -280,6 +282,7 @@ class RequestQueue {
   WrittenKeys written_;
   bool streams_ = false;
   bool patient_ = false;
+  bool eager_ = false;
   bool in_round_ = false;
   bool hurried_ = false;
   bool spared_ = false;

@@ -162,7 +162,7 @@ size_t Session::OnInput(const Bytes& input) {
   closing_ |= dispatcher_.card().killed();
   const uint64_t reads = context_.reads;
   const uint64_t writes = context_.writes;
-  orders().SetPace(pace_.patient(context_.now), in_round);
+  orders().SetPace(pace_, in_round);
   const size_t consumed = closing_ ? 0 : Consume(input);
   seen.reads = context_.reads - reads;
   seen.writes = context_.writes - writes;
