@@ -104,7 +104,7 @@ class Link final : StreamHandler {
   void Hail(bool wants_slot_table);
   void TellSettled();
   void Count(link::Header& header, bool awaited) {
-    header.flags |= read_in_rounds() ? link::kCanWait : 0;
+    header.flags |= awaited || busy() ? 0 : link::kCanWait;
     ++requests_;
     awaited_ += awaited ? 1 : 0;
   }
@@ -114,6 +114,8 @@ class Link final : StreamHandler {
     prompt_until_ = std::max(prompt_until_, context_.now + length);
     rounds_.Leave(*stream_);
   }
+  // So many requests under way pay for the packets and wake-ups of their replies, which then wait for nothing.
+  bool busy() const { return requests_ - replies_ >= kCrowd / 2; }
   bool crowded() const { return requests_ - replies_ >= kCrowd; }
   bool SilentAndDown() const;
   bool SilentTooLong() const;

@@ -85,12 +85,14 @@ class RequestQueue {
   void BeginPipeline(bool whole) { whole_from_ = whole ? tail_ : kNone; }
   // The client streams, so no nil is kept that EarlierNils finds harmless.
   void NoteStream() { streams_ = true; }
-  // `in_round` says that the client's present input was read in one.
-  void SetPace(const ClientPace& pace, bool in_round) {
+  // `in_round` says that the client's present input was read in one. An `unhurried` client only reads besides.
+  void SetPace(const ClientPace& pace, bool in_round, bool unhurried) {
+    unhurried_ = unhurried;
     patient_ = pace.patient(context_.now);
     eager_ = pace.eager(context_.now);
     in_round_ = in_round;
   }
+  bool unhurried() const { return unhurried_; }
   // For the order that has just been added.
   void ExpectNil(PendingRequest::Nil kind) {
     nils_.OnTaken(tail_ - 1, head_);
@@ -284,6 +286,7 @@ class RequestQueue {
   bool patient_ = false;
   bool eager_ = false;
   bool in_round_ = false;
+  bool unhurried_ = false;
   bool hurried_ = false;
   bool spared_ = false;
   bool abandoned_ = false;
