@@ -85,10 +85,11 @@ enum Flag : uint8_t {
   kAgain = 32,
   kNeverApplied = 64,  // Of the refusal of such a write: no earlier sending was applied, or can be.
   kOffBeat = 128,      // Of the reply to a write: its node does not now hold a thin stream of writes until the beat.
-  kCanWait = 128,      // Of a request: its reply may briefly wait for those before it. Older nodes ignore that.
 };
 // Of a read, as in ReadMode. Older nodes ignore it.
 inline constexpr uint8_t kUnhurried = 128;
+// Of a request: its reply may briefly wait for those before it. Older nodes ignore it.
+inline constexpr uint8_t kCanWait = 64;
 
 // The only flag of a kSettled.
 inline constexpr uint8_t kClientLeft = 1;
