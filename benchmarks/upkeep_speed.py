@@ -5,7 +5,8 @@
 
 The goals: a purge moves 150 MB/s on each merge node, and the copy gets three times one source's cap, while the p99 of
 writes at most doubles. A shard of under eight files does not fill a taker by itself, so --held-mb under 2400 makes
-the copy easy. The program is $TERCET, or else the release build.
+the copy easy. A purge takes about 9 s at least, so its rate grows with --held-mb.
+The program is $TERCET, or else the release build.
 """
 
 import argparse
@@ -76,6 +77,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--dir", type=Path, required=True)
     parser.add_argument("--held-mb", type=int, default=2400)
+    parser.add_argument("--no-copy", action="store_true")
     options = parser.parse_args()
     count, share_mb = options.held_mb * 10**6 // VALUE_BYTES, options.held_mb / MERGE_NODES
     with (tempfile.TemporaryDirectory(dir=options.dir) as folder,
@@ -87,7 +89,8 @@ def main() -> None:
         for number in range(0, count, 20):
             client.delete(f"{{m{number}}}")
         figures["purge_mb_per_second_a_node"] = round(0.95 * share_mb / seconds_of(cluster, "purge"))
-        figures.update(catch_up(cluster))
+        if not options.no_copy:
+            figures.update(catch_up(cluster))
     print(json.dumps(figures))
 
 
