@@ -21,8 +21,6 @@ constexpr size_t kLongestErrorLine = 512;
 constexpr size_t kAmpleReplyBytes = 64 * kKiB;
 // A client that waits for each reply will soon be back.
 constexpr Duration kPromptFor = 2 * kFlushBeat;
-// So many requests under way pay for the wake-ups of their replies, which then wait for no round.
-constexpr uint64_t kRequestsOfABusyLink = 512;
 
 }  // namespace
 
@@ -75,7 +73,7 @@ void Link::Pace(Urgency urgency, bool awaited) {
   run_ = context_.runs;
   if (settled_told_ != context_.settled_version) TellSettled();
   output_->Send(urgency);
-  if (requests_ - replies_ >= kRequestsOfABusyLink) {
+  if (busy()) {
     ReadPromptly(kStreamLingers);
   } else if (awaited) {
     ReadPromptly(kPromptFor);
