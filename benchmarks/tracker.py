@@ -9,6 +9,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -87,6 +88,22 @@ def time_counts(cluster: Cluster, keys: int) -> None:
         await_hand_offs(cluster)
 
 
+def time_ingest(cluster: Cluster, keys: int, rate: str) -> None:
+    """Of steady writes, alone and beside one count after another."""
+    for mode in ("", "READWRITE", "READONLY") * 3:
+        link, taken = Connection(cluster), []
+        link.call([mode])
+        with ThreadPoolExecutor() as pool:
+            bench = pool.submit(cluster.run, "bench", f"--rate={rate}", "--ops=set=1,ifnewer=2", "--no-preload",
+                                "--no-read-back", "--sample-share=0.001", "--warmup=1s", "--duration=5s", "--threads=4")
+            while mode and not bench.done():
+                began = time.perf_counter()
+                assert link.call(["COUNTPREFIX all:"]) == b":%d\r\n" % keys
+                taken.append(time.perf_counter() - began)
+        writes = next(line for line in bench.result().stdout.splitlines() if line.startswith("write "))
+        print(f"{mode:9} {len(taken):2} counts, worst {max(taken, default=0):.2f} s;", *writes.split(), flush=True)
+
+
 def await_hand_offs(cluster: Cluster) -> None:
     cluster.wait_status(lambda status: status["debt_bytes"] + status["merge_debt_bytes"] < 1e5, timeout=300)
 
@@ -122,11 +139,14 @@ def main() -> None:
     parser.add_argument("--dir", type=Path, required=True, help="a new folder for the cluster")
     parser.add_argument("--keys", type=int, default=1_000_000, help="to count, or 0")
     parser.add_argument("--meters", type=int, default=100_000, help="that each get a transaction, or 0")
+    parser.add_argument("--rate", help="of writes beside the counts, such as 200k")
     parser.add_argument("--hand-off-after", default="10s")
     options = parser.parse_args()
     with Cluster(options.dir, {"hand_off_after": options.hand_off_after}, gateway=1, write=3, shards=256) as cluster:
         if options.keys:
             time_counts(cluster, options.keys)
+        if options.keys and options.rate:
+            time_ingest(cluster, options.keys, options.rate)
         if options.meters:
             time_transactions(cluster, options.meters)
 

@@ -21,7 +21,9 @@ One walk serves all shards, so each log object is read once. What matches goes t
 
 The archive ends two or three seconds ago. Before each batch the command reads on until the log is past its own start and at most 10 s old. It then reads the key's value, version and expiry, and writes on condition of the value. A refused write goes through all of that again, which is why it does not use `transfer::Writes`: that would repeat it up to a minute later, unchecked.
 
-Two writes stay invisible. A `DEL` of an absent key logs nothing. A write that keeps the value is missed if it comes after the log's end, or after the read if it changes the version or expiry.
+At first the value was the only condition. A trial then lost a meter's report of the same value with a higher version, and a second `DELIFNEWER`, which came between the read and the write. So each write is now a transaction that ends in `EXEC IFNEWER key v+1`, where `v` is the version that was read. No versioned write can be undone.
+
+Two writes without a version stay invisible ([RK1, RK2](bugs/RK1-RK2-later-writes-that-a-rollback-cannot-see.md)). A `DEL` of an absent key logs nothing. A write that keeps the value is missed if it comes after the log's end, or after the read if it changes the expiry.
 
 | To close the second | Only reasoned |
 |---|---|

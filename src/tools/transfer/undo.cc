@@ -19,6 +19,12 @@ Row AsOf(const Row& row, UnixMs now) {
   return gone ? Row{.key = row.key, .version = row.version} : row;
 }
 
+// It applies nothing if the key has got a version above `version`. Any version is above none.
+std::string ExecUnlessNewer(std::string_view key, std::optional<uint64_t> version) {
+  if (version == UINT64_MAX) return Encoded({"EXEC"});
+  return Encoded({"EXEC", "IFNEWER", key, std::to_string(version ? *version + 1 : 0)});
+}
+
 }  // namespace
 
 struct Undoer::Errand {
@@ -119,7 +125,14 @@ void Undoer::Write(Errand& errand, UnixMs now) {
   std::string encoded;
   wire::AppendHeader(encoded, '*', words.size());
   for (const std::string_view word : words) wire::AppendBulk(encoded, word);
-  cluster_.Send(encoded, [this, &errand](wire::Reply reply) {
+  const auto queued = [this, &errand](wire::Reply reply) {
+    Refused(errand, reply);
+    return Result<>();
+  };
+  cluster_.Send(Encoded({"MULTI"}), queued);
+  cluster_.Send(encoded, queued);
+  cluster_.Send(ExecUnlessNewer(before.key, errand.version), [this, &errand](wire::Reply reply) {
+    if (reply[0].type == TokenType::kArray) reply = reply.subspan(1);
     if (!Refused(errand, reply))
       errand.state = reply[0].IsStatus("OK") || reply[0].IsInteger(1) ? State::kPutBack : State::kLeft;
     return Result<>();

@@ -18,7 +18,7 @@ struct Mistake {
 // covers the time that the one before it can't see:
 //  1. The archive's log shows every write, even of the same bytes, but ends a few seconds ago.
 //  2. A read shows another value, version or expiry, up to a moment ago.
-//  3. The write itself has the condition that the value is still the same.
+//  3. The write itself has the conditions that the value is still the same, and the version no higher.
 // A write that an outage refuses or leaves in doubt goes through all three again. Each keeps the key's version.
 class Undoer {
  public:
