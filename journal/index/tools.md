@@ -35,6 +35,12 @@ of the code.
 | [The load generator](../details/load-generator.md) | reference | as of 016d6a7b |
 | [The full notes of releases 0.1.0 to 0.5.0](../details/releases.md) | reference | as of 016d6a7b |
 
+## Bugs that are not wholly fixed
+
+| Bug | State |
+|---|---|
+| [RK1, RK2. Later writes that a rollback can't see](../bugs/RK1-RK2-later-writes-that-a-rollback-cannot-see.md) | open |
+
 ## Fixed bugs
 
 | Bug |
