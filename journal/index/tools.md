@@ -24,6 +24,7 @@ of the code.
 | [The load generator: checking every answer at full speed](../load-generator.md) | decision | current |
 | [The rename to the field's words](../names.md) | decision | current |
 | [What the compiler can give](../optimized-packages.md) | decision | current |
+| [A rollback that keeps later writes](../rollback.md) | decision | current |
 | [The rollout mix in the load generator](../rollout-mix.md) | decision | current |
 | [The port is the unit's instance](../service-units.md) | decision | current |
 | [A manual of a third of the length](../short-manual.md) | decision | current |
@@ -33,6 +34,12 @@ of the code.
 | [Finding the cause](../details/finding-the-cause.md) | reference | as of 016d6a7b |
 | [The load generator](../details/load-generator.md) | reference | as of 016d6a7b |
 | [The full notes of releases 0.1.0 to 0.5.0](../details/releases.md) | reference | as of 016d6a7b |
+
+## Bugs that are not wholly fixed
+
+| Bug | State |
+|---|---|
+| [RK1, RK2. Later writes that a rollback can't see](../bugs/RK1-RK2-later-writes-that-a-rollback-cannot-see.md) | open |
 
 ## Fixed bugs
 

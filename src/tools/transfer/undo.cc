@@ -11,12 +11,18 @@ namespace {
 using TokenType = wire::Token::Type;
 
 // So many keys are read and then written together. It bounds the time between the two.
-constexpr size_t kKeysAtOnce = 2048;
+constexpr size_t kKeysAtOnce = 8192;
 
 // The row that a read gives at `now`.
 Row AsOf(const Row& row, UnixMs now) {
   const bool gone = !row.value || (row.expires_at != 0 && row.expires_at <= now);
   return gone ? Row{.key = row.key, .version = row.version} : row;
+}
+
+// It applies nothing if the key has got a version above `version`. Any version is above none.
+std::string ExecUnlessNewer(std::string_view key, std::optional<uint64_t> version) {
+  if (version == UINT64_MAX) return Encoded({"EXEC"});
+  return Encoded({"EXEC", "IFNEWER", key, std::to_string(version ? *version + 1 : 0)});
 }
 
 }  // namespace
@@ -59,12 +65,13 @@ Result<> Undoer::Undo(std::span<const Mistake> batch, const WrittenSince& writte
     for (size_t first = 0; first < errands.size() && answered && !error_; first += kKeysAtOnce) {
       const auto some = std::span(errands).subspan(first, std::min(kKeysAtOnce, errands.size() - first));
       for (Errand& errand : some) Read(errand);
-      answered = cluster_.Await().and_then([&] {
+      // The writes go out with the next keys' reads.
+      answered = cluster_.Await().map([&] {
         const UnixMs now = TimeOfDayNow();
         for (Errand& errand : some) Decide(errand, (*written)[errand.number], now);
-        return cluster_.Await();
       });
     }
+    answered = cluster_.Await();
     const Result<> counted = CountSettled(errands);
     if (!answered || !counted) return answered ? counted : answered;
     if (!error_) break;
@@ -118,7 +125,14 @@ void Undoer::Write(Errand& errand, UnixMs now) {
   std::string encoded;
   wire::AppendHeader(encoded, '*', words.size());
   for (const std::string_view word : words) wire::AppendBulk(encoded, word);
-  cluster_.Send(encoded, [this, &errand](wire::Reply reply) {
+  const auto queued = [this, &errand](wire::Reply reply) {
+    Refused(errand, reply);
+    return Result<>();
+  };
+  cluster_.Send(Encoded({"MULTI"}), queued);
+  cluster_.Send(encoded, queued);
+  cluster_.Send(ExecUnlessNewer(before.key, errand.version), [this, &errand](wire::Reply reply) {
+    if (reply[0].type == TokenType::kArray) reply = reply.subspan(1);
     if (!Refused(errand, reply))
       errand.state = reply[0].IsStatus("OK") || reply[0].IsInteger(1) ? State::kPutBack : State::kLeft;
     return Result<>();
