@@ -16,7 +16,7 @@ Begin a new patch with a line such as `Base: 016d6a7b. Result: No gain.`, and na
 | [answers-before-a-timeout](answers-before-a-timeout.patch) | 4f5b3c8e | Helps only libraries that give their name and keep their default timeout. | [GO2, GO3, GO4. Three gaps in a gateway's order](../bugs/GO2-GO3-GO4-gaps-in-a-gateways-order.md); [W41. A library's default timeout repeated a pipeline that the gateway held](../bugs/W41-a-default-timeout-repeated-a-pipeline.md) |
 | [backup-votes-first](backup-votes-first.patch) | 5781591 | A trial for shorter pauses. Not kept. | [Why slots paused](../pauses.md) |
 | [beats-by-environment](beats-by-environment.patch) | 6acc4d9a | Switches for trials of batching. | [What packets cost in the rollout mix](../packets.md) |
-| [beats-by-file](beats-by-file.patch) | c55ce9a6 | The switches of a trial of beats and rests on real machines. | [What a wide cluster pays for its beats](../wide-clusters.md) |
+| [beats-by-file](beats-by-file.patch) |  |  | [What a wide cluster pays for its beats](../wide-clusters.md) |
 | [buffered-log](buffered-log.patch) | c670876 | Lost to direct writes. | [Disk and network: how to issue I/O, and what to compress](../disk-and-network.md) |
 | [chains-old-unless-they-fell](chains-old-unless-they-fell.patch) | b6031243 | Fixed one case, and caused a worse one. | [SA4: A second mixes shards from before and after the clocks were set back](../bugs/SA4-a-second-mixed-two-times.md) |
 | [check-of-0.2.0](check-of-0.2.0.patch) | 6bc75c6 | The programs of that check. | [The check of 0.2.0's promises](../check-of-0.2.0.md) |
