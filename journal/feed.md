@@ -36,7 +36,7 @@ With the digest, the rule for which chain answers for a second only decides how 
 The era lies above the milliseconds, so that ids rise as in Redis. They are then no longer times, which is why `resolved` has `time_ms`.
 
 A plain time has no digest. If the clocks showed it twice, the consumer's export may be of either, so it begins with a gap.
-An id also has 10 bits of its cluster's id. Without them, a reader that was moved to the new site after a switch missed all that this had taken until then.
+An id also has three digits of its cluster's id. Without them, a reader that was moved to the new site after a switch missed all that this had taken until then.
 
 ## Where a gap goes
 
@@ -89,10 +89,13 @@ The process took at most 365 MiB. With 1,500 clients that asked and never read, 
 
 `FeedSeeds` found one mistake. A shard that was down across two steps got the error for a step with no era, since the present of a later era was compared with its second.
 
+## A second trial
+
+Three redis-py readers, of one, two and 16 streams, took each request to one of two feeds at random. Their entries were compared, key by key and in order, with 30,000 acknowledged sets, deletions and transactions, some with expiries and some of 900 KB.
+From a folder and from MinIO, they were exact and had no gap through a killed owner, backup and feed, a frozen backup, a resize of both roles, a purge, and a kill of all nodes for 6 s. So was a reader that then began from the first id. A stop and start of the archive gave each stream one gap.
+
 ## What is left
 
-- The digest has 18 bits, so one in 262,144 of the cases that only it catches is missed.
+- The digest can collide. [TF1](bugs/TF1-silent-misses-of-the-feed.md) has that, and three silent misses that were fixed.
 - A chain is served only once it has a base, so a stream waits after a hole until its shards have been copied.
 - Two backups that each begin a chain can cause a needless gap. A reader that comes late may get a gap in place of the last changes of a broken chain.
-- A plain time is checked against the old chain's recorded end and 5 s more. An object that was under way for longer than that could have served an export.
-- The feed does not look for two histories in one chain, as when a copy of the cluster has written to the repository.

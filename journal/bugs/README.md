@@ -81,6 +81,7 @@ The case that first showed each of these no longer does, or only a part of it. I
 | GJ1 | [A nameless client that reads its replies and resets is fenced](GJ1-a-nameless-client-that-resets-is-fenced.md) |
 | PR1 to PR5, FN1, FN2 | [The sender's fence refused innocent writes](PR1-PR5-the-fence-refused-innocent-writes.md) |
 | ST2 to ST7 | [What the fixes of time left, and what they cost](ST2-ST7-what-the-fixes-of-time-left.md) |
+| TF1 | [The feed could miss changes in silence](TF1-silent-misses-of-the-feed.md) |
 | ZA4 | [A step back that begins no era can mix a second, or end the archive's seconds](ZA4-steps-that-begin-no-era.md) |
 
 ## With no page of their own

@@ -42,7 +42,7 @@ void Entries::AddResolved(const Id& id) { Add(id, {{"op", "resolved"}, {"time_ms
 void Entries::Add(const Id& id, std::initializer_list<Field> fields) {
   std::array<char, 48> digits{};
   const std::string_view name(
-      digits.data(), fmt::format_to(digits.data(), FMT_COMPILE("{}-{}"), Id::TimeOf(id.point), id.NumberWith(mark_)));
+      digits.data(), fmt::format_to(digits.data(), FMT_COMPILE("{}-{}"), Id::TimeOf(id.point) + mark_, id.number()));
   size_t words = 0;
   size_t room = name.size() + 3 * kFraming;
   for (const auto& [field, value] : fields) {

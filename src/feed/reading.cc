@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "feed/stream_reader.h"
 
 namespace tercet::feed {
@@ -23,7 +25,7 @@ Result<Reading> DescribeEnds(const StreamReader& reader, uint64_t mark, resp::Pr
   field("length").Integer(-1);
   field("radix-tree-keys").Integer(0);
   field("radix-tree-nodes").Integer(0);
-  field("last-generated-id").Bulk(fmt::format("{}-{}", Id::TimeOf(present->at.point), present->at.NumberWith(mark)));
+  field("last-generated-id").Bulk(fmt::format("{}-{}", Id::TimeOf(present->at.point) + mark, present->at.number()));
   field("groups").Integer(0);
   field("first-entry").Null();
   field("last-entry").Null();
@@ -63,6 +65,12 @@ Result<Reading> Read(const Source& source, Xread xread, const resp::Permit& perm
     bytes += reader.entries().bytes();
     if (reader.entries().count() != 0) found.emplace_back(stream.name, std::move(reader.entries()));
     if (bytes >= most_bytes + kMaxValueBytes) break;
+  }
+  const auto demoted = [](const Xread::Stream& stream) { return stream.cursor.demoted; };
+  if (found.empty() && !reading.more && std::ranges::all_of(xread.streams, demoted)) {
+    return Fail(Code::kInvalid,
+                "this archive's cluster has been demoted, and you have all its changes: start again at the feed of the "
+                "site that was promoted");
   }
   if (!found.empty()) reading.reply = ReplyWith(found, protocol);
   reading.rest = std::move(xread);

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "base/calendar.h"
+#include "feed/forks.h"
 #include "log/wal/second.h"
 
 namespace tercet::feed {
@@ -65,6 +66,7 @@ class Search {
     return (before ? Resume() : Begin(age))
         .and_then([this] { return Walk(kLately); })
         .and_then([this] { return Walk(kJustNow); })
+        .and_then([this] { return CheckForFork(); })
         .and_then([this] { return CheckWorthWaiting(); })
         .map([this] {
           if (progress_.awaited.empty()) progress_.timelines = {};
@@ -186,7 +188,11 @@ class Search {
     if (verdict->next_era) second.next_era = std::min(second.next_era.value_or(*verdict->next_era), *verdict->next_era);
     Second::Shard& found = second.shards[shard - shards_.first];
     found = {verdict->coverage, verdict->before, verdict->after};
-    return found.coverage == Coverage::kWhole ? TraceBack(*later, found) : Result<>();
+    const Result<> traced = found.coverage == Coverage::kWhole ? TraceBack(*later, found) : Result<>();
+    const auto demoted = [](const Piece& piece) { return piece.section.end.demoted; };
+    second.demoted &= found.earlier && found.earlier->end.demoted && std::ranges::all_of(found.pieces, demoted) &&
+                      found.earlier->end.term == found.pieces.back().section.end.term;
+    return traced;
   }
 
   Result<> TraceBack(const Piece& later, Second::Shard& found) const {
@@ -199,7 +205,27 @@ class Search {
       if (piece->section.after <= chain.timed_after) break;
     }
     std::ranges::reverse(found.pieces);
+    if (piece && piece->section.end.second < time_) found.earlier = piece->section;
     return piece.map([](const Piece&) {});
+  }
+
+  // Backups stop when they find a fork, so that may also be why the second does not end.
+  Result<> CheckForFork() const {
+    if (!progress_.awaited.empty() && !held_up()) return {};
+    const LogName from{time_ - kLookBackMs};
+    const LogName until{time_ + kLookBackMs};
+    const auto minutes = source_.Minutes(kHeldUpAfter);
+    if (!minutes) return Fail(minutes.error());
+    std::vector<LogName> nearby;
+    for (auto minute = std::ranges::lower_bound(**minutes, archive::MinuteOf(from.time));
+         minute != (*minutes)->end() && *minute <= archive::MinuteOf(until.time); ++minute) {
+      const auto objects = source_.Objects(*minute, kHeldUpAfter);
+      if (!objects) return Fail(objects.error());
+      nearby.insert(nearby.end(), std::ranges::lower_bound(**objects, from), std::ranges::lower_bound(**objects, until));
+    }
+    const auto unread = std::ranges::find_if(nearby, [this](const LogName& each) { return !source_.Holds(each); });
+    if (unread != nearby.end()) source_.Prefetch(std::span(unread, nearby.end()));
+    return CheckOneHistory(source_, progress_.second, shards_, progress_.timelines, nearby);
   }
 
   // The log alone does not show that the repository has gone, or that the clocks were set back. The bases do.

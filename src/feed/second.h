@@ -14,11 +14,13 @@ struct Second {
     uint64_t after = 0;
     LogIndex timed_after = 0;            // As in the chain of `pieces`.
     std::vector<archive::Piece> pieces;  // From the one in which the second begins to the one in which it ends.
+    std::optional<archive::Section> earlier;  // The one before them.
   };
 
   std::vector<Shard> shards;
   bool has_gap = false;
   bool has_hole = false;                 // Some shard's gap is yet to come when it ends.
+  bool demoted = true;                   // All of the shards had given way to another site throughout.
   UnixMs next = UINT64_MAX;              // The next second of the era that may have an entry.
   std::optional<RestorePoint> next_era;  // Where the first of the shards goes on, if there is none.
 };

@@ -145,7 +145,9 @@ Result<> StreamReader::ReadSecond(const Second& second) {
   }
   if (full()) return {};
   const bool ended = std::exchange(at_.position, Id::kResolved) == Id::kResolved;
-  if (!second.has_hole && !ended) entries_.AddResolved(at_);
+  // Another site may be taking the writes.
+  stream_.cursor.demoted = second.demoted;
+  if (!second.has_hole && !second.demoted && !ended) entries_.AddResolved(at_);
   at_.point.second = second.next - kSecondMs;
   effort_ += kEffortOfASecond + second.shards.size() * kEffortOfAShard;
   return {};

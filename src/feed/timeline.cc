@@ -146,13 +146,13 @@ ClockEra Timeline::EraOf(UnixMs second) const {
 
 bool Timeline::Repeats(UnixMs second) const {
   for (size_t i = 0; i < spans_.size(); ++i) {
-    // The chain before this one may have expired. It may also have got further than this one says, since an object
-    // that is being written as a chain breaks can still arrive.
+    // The chain before this one may have expired. It may also have got any distance further than this one says, since
+    // another backup's object can arrive late. So where the era has changed, each of its later seconds counts.
     const UnixMs reach = spans_[i].chain.previous_last;
-    if ((i > 0 && second < spans_[i - 1].from) || second > reach + kLeastSetBackMs) continue;
+    if (i > 0 && second < spans_[i - 1].from) continue;
     const auto repeats = [&](const Span& later) {
-      return later.from <= second &&
-             (later.chain.first <= reach || (i > 0 && later.chain.era != spans_[i - 1].chain.era));
+      return later.from <= second && ((later.chain.first <= reach && second <= reach + kLeastSetBackMs) ||
+                                      (i > 0 && later.chain.era != spans_[i - 1].chain.era));
     };
     if (std::ranges::any_of(std::span(spans_).subspan(i), repeats)) return true;
   }

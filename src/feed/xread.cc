@@ -31,15 +31,15 @@ resp::Parse<Xread::Stream> WithId(Xread::Stream stream, std::string_view text) {
   const UnixMs millisecond = time.value_or(0) % Id::kEraUnit;
   // Some libraries complete a time with the largest number that they have.
   const bool plain = number == 0 || number >= uint64_t{INT64_MAX};
-  if (!time || !number || millisecond > kLastSecond ||
-      (!plain && (millisecond % kSecondMs != 0 || Id::MarkIn(*number) == 0))) {
+  const uint64_t mark = millisecond % kSecondMs;
+  if (!time || !number || millisecond > kLastSecond || (!plain && mark == 0)) {
     return Wrong(fmt::format("ERR Invalid stream ID '{}': give an entry's id, a time in milliseconds, or $",
                              resp::Excerpt(text)));
   }
-  const RestorePoint point{static_cast<ClockEra>(*time / Id::kEraUnit), millisecond - millisecond % kSecondMs};
+  const RestorePoint point{static_cast<ClockEra>(*time / Id::kEraUnit), millisecond - mark};
   stream.start = plain ? Xread::Start::kTime : Xread::Start::kCursor;
   stream.cursor.at = Id::From(point, plain ? 0 : *number);
-  stream.mark = plain ? 0 : Id::MarkIn(*number);
+  stream.mark = plain ? 0 : mark;
   return stream;
 }
 

@@ -12,6 +12,7 @@ namespace tercet::feed {
 struct Cursor {
   Id at;
   bool owed_gap = false;  // For all of the stream's slots.
+  bool demoted = false;   // As in the last Second that it has passed.
 };
 
 // What an XREAD or an XINFO STREAM asks for.

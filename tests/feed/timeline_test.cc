@@ -69,7 +69,7 @@ TEST(Timeline, ErasFollowTheLogThoughTheirNumbersFall) {
   EXPECT_EQ(Letters(timeline, 0, 5), "hhgww");
   EXPECT_FALSE(timeline.Repeats(At(2)));
   EXPECT_TRUE(timeline.Repeats(At(3)));
-  EXPECT_FALSE(timeline.Repeats(At(30)));
+  EXPECT_TRUE(timeline.Repeats(At(30)));  // A late object may have taken the first chain there.
 }
 
 TEST(Timeline, AShardThatWasDownForAnEraIsAwaitedUntilItHasALaterOne) {

@@ -1,6 +1,7 @@
 // Open bugs of the archive. test_archive.py runs each.
 
 #include "cluster/features.h"
+#include "feed/id.h"
 #include "known/promised.h"
 #include "whole/harness/lagging_source_fixture.h"
 #include "whole/harness/script.h"
@@ -35,6 +36,16 @@ TEST_F(KnownArchiveBeforeEras, TheTimeFallsWithNoConfirmationWhileSomeShardsAreD
   const auto rows = archive.Export(std::nullopt).value();
   ASSERT_EQ(rows.size(), kShards);
   for (const auto& [key, row] : rows) Promised(row.value.view() == "new", "the archive's seconds end at the fall");
+}
+
+// A reader was given a second from one chain, and after a step back with no era the archive has it from another.
+TEST(KnownFeed, TwoChainsHaveOneDigest) {
+  constexpr uint64_t kChain = 0x1234'5678'9abc'def1;
+  feed::Id given;
+  feed::Id archived;
+  given.ChangeChain(0, kChain);
+  archived.ChangeChain(0, kChain + (uint64_t{Triggered() ? 2U : 1U} << feed::Id::kChainsBits));
+  Promised(given.number() != archived.number(), "the id does not tell the chains apart, so its reader gets no gap");
 }
 
 class KnownArchivePowerCut : public Script {

@@ -159,7 +159,7 @@ def test_logins_and_mistakes():
         assert everyone.info()["redis_mode"] == "standalone"
         resp3 = subprocess.check_output(["redis-cli", "-3", "--json", "-p", str(port), "XREAD", "STREAMS", "changes",
                                          oldest], env={**os.environ, "REDISCLI_AUTH": "all"}, text=True)
-        assert resp3.startswith(f'{{"changes":[["{oldest[:-1]}')
+        assert resp3.startswith(f'{{"changes":[["{oldest[:-5]}')
         for words, cause in (("XREAD STREAMS changes 0", f"oldest is {oldest}"), ("GET key", "only XREAD"),
                              ("XINFO GROUPS changes", "only XINFO STREAM")):
             with pytest.raises(redis.ResponseError, match=cause):

@@ -6,6 +6,7 @@
 #include "control/admin/purger.h"
 #include "node/prepare_image.h"
 #include "whole/harness/archive_script.h"
+#include "whole/harness/feed_script.h"
 #include "whole/harness/salvage_script.h"
 
 namespace tercet::whole::archive_history_test {
@@ -200,6 +201,40 @@ TEST_F(ArchiveHistory, TwoHistoriesInOneChainAreNamedAlsoInTheFormatOfTheLastRel
     EXPECT_EQ(ValueIn(archive.Export(shared)), "shared");
     ASSERT_TRUE(Succeeded(Place()->WalkLog(0, archive::Repository::Order::kOldestFirst, drop_epochs)));
   }
+}
+
+// The writes of the copy and of the original, and for how long each was off. After 400 s each begins a chain.
+class FeedOfTwoHistories : public ArchiveHistory, public testing::WithParamInterface<std::tuple<int, int, int>> {};
+INSTANTIATE_TEST_SUITE_P(With, FeedOfTwoHistories,
+                         testing::Combine(testing::Values(1, 30), testing::Values(2, 40), testing::Values(0, 400)));
+
+TEST_P(FeedOfTwoHistories, AReaderThatWasGivenTheCopysWritesIsTold) {
+  const auto [of_copy, of_original, seconds_off] = GetParam();
+  ASSERT_TRUE(Succeeded(archive.Start()));
+  const UnixMs shared = archive.AwaitPresent().value();
+  FeedHost feed(cluster);
+  Mirror mirror(cluster, {feed.address()}, {}, shared);
+  const ColdCopy copy = StopAndCopy();
+  const sim::DiskImage fork = archive.drive().Save();
+  world.RunFor(seconds_off * 1s);
+  StartFrom(copy);
+  for (int i = 0; i < of_copy; ++i) PutAll("trial");
+  for (ShardId shard = 0; shard < cluster.shape().shards; ++shard) Put(cluster.TagIn(shard) + "trial", "only");
+  ASSERT_TRUE(Succeeded(mirror.Check()));
+  StopAndCopy();
+  sim::DiskImage trial = archive.drive().Save();
+
+  feed.host().Pause(true);
+  archive.drive().Restore(fork);
+  StartFrom(copy);
+  for (int i = 0; i < of_original; ++i) PutAll("real");
+  ASSERT_TRUE(Succeeded(archive.AwaitPresent()));
+  sim::DiskImage both = archive.drive().Save();
+  both.files.merge(trial.files);
+  archive.drive().Restore(both);
+  feed.host().Pause(false);
+  // A gap for every shard does as well.
+  EXPECT_THAT(ErrorOf(mirror.Check(20s)), testing::AnyOf("no error", HasSubstr("two histories")));
 }
 
 TEST_F(ArchiveHistory, TheMissingBaseOfALaterChainIsNamedAndTheLatestSecondDoesNotGoBack) {

@@ -37,7 +37,7 @@ TEST_F(ChangeFeed, HasEachCommittedWriteOnceAndNoRefusedOneOrExpiry) {
   std::vector<Fields> changes;
   UnixMs second = began;
   for (const FeedEntry& entry : mirror.entries()) {
-    EXPECT_EQ(entry.numbers().first, second);
+    EXPECT_EQ(entry.point().second, second);
     second += entry.op() == "resolved" ? kSecondMs : 0;
     if (entry.op() != "resolved") changes.push_back(entry.fields);
   }
@@ -206,6 +206,24 @@ TEST(ChangeFeedOfARestoredCluster, HasAGapForWhatWasLoaded) {
   EXPECT_THAT(mirror.gaps(), Not(IsEmpty()));
 }
 
+TEST_F(ChangeFeed, AReaderOfADemotedSiteGetsItsLastWritesAndThenAnErrorUntilThatIsCalledOff) {
+  Begin();
+  Mirror mirror = MirrorFrom(began);
+  Put("last", "write");
+  ASSERT_TRUE(Succeeded(Tool(cluster).Demote().Await()));
+  world.RunFor(10s);
+  ASSERT_THAT(ErrorOf(mirror.CatchUp()), AllOf(StartsWith("ERR"), HasSubstr("demoted")));
+  EXPECT_EQ(std::ranges::count(mirror.entries(), "set", &FeedEntry::op), 1);
+  const probe::Command go_on{"XREAD", "STREAMS", "changes", mirror.entries().back().id};
+  EXPECT_THAT(Connect().Call(go_on), HasSubstr("demoted"));
+
+  ASSERT_TRUE(Succeeded(Tool(cluster).Recall().Await()));
+  ASSERT_TRUE(Succeeded(Tool(cluster).Promote().Await()));
+  Put("next", "write");
+  world.RunFor(4s);
+  EXPECT_THAT(Connect().Call(go_on), AllOf(HasSubstr("key, next"), HasSubstr("resolved"), Not(HasSubstr("gap"))));
+}
+
 TEST_F(ChangeFeed, AReaderOfThePresentGetsTheNextWriteWithinThreeSecondsAndItsLaterCommandsWait) {
   Begin();
   PlainClient reader = Connect();
@@ -297,7 +315,7 @@ TEST_F(ChangeFeed, AGapComesOnlyOnceItsSecondIsOver) {
   watch = [&] {
     if (std::ssize(mirror.gaps()) > gaps) {
       ++gaps;
-      EXPECT_GE(world.TrueTime() / 1ms, mirror.entries().back().numbers().first + kSecondMs);
+      EXPECT_GE(world.TrueTime() / 1ms, mirror.entries().back().point().second + kSecondMs);
     }
     world.After(5ms, life.Bind([&] { watch(); }));
   };
@@ -336,7 +354,7 @@ TEST_F(ChangeFeed, AnIdThatHasExpiredGetsTheOldestAndThatWorks) {
     const std::string error = Connect().Call(ReadFrom(time));
     const UnixMs oldest = archive.Times().at(0).first;
     EXPECT_THAT(error, AllOf(StartsWith("-ERR"), HasSubstr(fmt::format("oldest is {}-0", oldest))));
-    EXPECT_THAT(Connect().Call(ReadFrom(oldest)), StartsWith(fmt::format("[[changes, [[{}-", oldest)));
+    EXPECT_THAT(Connect().Call(ReadFrom(oldest)), StartsWith(fmt::format("[[changes, [[{}", oldest / kSecondMs)));
   }
 }
 

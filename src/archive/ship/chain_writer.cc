@@ -83,6 +83,15 @@ std::pair<Section, std::string> ChainWriter::Cut(const LogName& name) {
   return {section, std::exchange(body_, {})};
 }
 
+void ChainWriter::OnArchived(const Section& section) {
+  if (section.chain == chain_.id) {
+    archived_ = section.end;
+  } else if (section.chain == chain_.previous && !base_ && section.end.index > chain_.previous_end) {
+    chain_.previous_last = section.end.second;
+    chain_.previous_end = section.end.index;
+  }
+}
+
 bool ChainWriter::Accepts(const Manifest& manifest) const {
   // A base serves every second after those that are archived.
   if (manifest.deleted_upto > std::max(manifest.covered, archived_.index)) return false;

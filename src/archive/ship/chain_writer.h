@@ -38,7 +38,8 @@ class ChainWriter {
   UnixMs last_object_time() const { return last_object_.time; }
   // Hands over all that waits, for the object `name`.
   std::pair<Section, std::string> Cut(const LogName& name);
-  void OnArchived(const Section& section) { archived_ = section.end; }
+  // Of any chain. An object of the one before this may have been on its way when that broke.
+  void OnArchived(const Section& section);
 
   bool BaseDue(uint64_t every_ms) const {
     return !base_ || (every_ms != 0 && archived_.second >= base_->from + every_ms);

@@ -288,7 +288,7 @@ void Shipper::ShipLog() {
     log_written_at_ = parts_.runtime.Now();
     for (const Section& section : outgoing_->contents.sections) {
       shipped_bytes_ += section.bytes;
-      if (ChainWriter* writer = WriterOf(section.shard, section.chain)) writer->OnArchived(section);
+      if (ShippedShard* shard = shards_.Find(section.shard)) shard->OnArchived(section);
     }
     outgoing_.reset();
     ShipLog();

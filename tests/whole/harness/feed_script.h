@@ -33,6 +33,10 @@ struct FeedEntry {
   std::map<std::string, std::string> fields;
 
   std::pair<UnixMs, uint64_t> numbers() const { return {std::stoull(id), std::stoull(id.substr(id.find('-') + 1))}; }
+  RestorePoint point() const {
+    const uint64_t time = numbers().first;
+    return {static_cast<ClockEra>(time / feed::Id::kEraUnit), time % feed::Id::kEraUnit / kSecondMs * kSecondMs};
+  }
   const std::string& op() const { return fields.at("op"); }
   // Of a `resolved` entry.
   UnixMs second() const { return std::stoull(fields.at("time_ms")); }
