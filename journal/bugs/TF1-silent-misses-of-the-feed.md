@@ -17,4 +17,4 @@ That gap is often needless, but it costs one reading of the slots, and only thos
 **What remains.** An id can't name thousands of chains, so it has a checksum of them. That had 18 bits, and has 28, since the cluster's mark moved into the time's unused milliseconds. It alone decides only for an id of other slots, and for a second that was repeated with no era.
 Not chosen: ids of chains that count up. Their sum is exact between an older view and a newer one, but collides often between two processes that each know of another shard's new chain.
 
-**Tests.** `FeedOfTwoHistories.*`, of whose eight cases three were silent misses before the fix and three were stalls. `ChangeFeed.AReaderOfADemotedSite*`, `ChainWriter.CountsAnObject*` and `Timeline.ErasFollowTheLog*` also failed. `tests/known/test_archive.py` shows a collision.
+**Tests.** `FeedOfTwoHistories.*`, of whose eight cases three were silent misses before the fix and three gave the copy's changes and then stalled. `ChangeFeed.AReaderOfADemotedSite*`, `ChainWriter.CountsAnObject*` and `Timeline.ErasFollowTheLog*` also failed. `tests/known/test_archive.py` shows a collision.

@@ -43,6 +43,8 @@ Result<> CheckOneHistory(const Source& source, const Second& second, ShardRange 
     return forked ? Fail(source.repository().Forked(section.shard)) : Result<>();
   };
   for (const Second::Shard& found : second.shards) {
+    if (found.pieces.empty()) continue;
+    if (Result<> sound = check(found.later); !sound) return sound;
     if (Result<> sound = found.earlier ? check(*found.earlier) : Result<>(); !sound) return sound;
     for (const Piece& piece : found.pieces) {
       if (Result<> sound = check(piece.section); !sound) return sound;

@@ -198,6 +198,7 @@ class Search {
   Result<> TraceBack(const Piece& later, Second::Shard& found) const {
     const archive::Chain& chain = *timeline(later.section.shard).Find(later.section.chain);
     found.timed_after = chain.timed_after;
+    found.later = later.section;
     Result<Piece> piece = later;
     for (; piece && piece->section.end.second >= time_; piece = source_.Before(*piece)) {
       if (piece->section.end.second > time_) found.pieces.clear();

@@ -15,6 +15,7 @@ struct Second {
     LogIndex timed_after = 0;            // As in the chain of `pieces`.
     std::vector<archive::Piece> pieces;  // From the one in which the second begins to the one in which it ends.
     std::optional<archive::Section> earlier;  // The one before them.
+    archive::Section later;                   // The one from which they were traced back.
   };
 
   std::vector<Shard> shards;

@@ -234,7 +234,7 @@ TEST_P(FeedOfTwoHistories, AReaderThatWasGivenTheCopysWritesIsTold) {
   archive.drive().Restore(both);
   feed.host().Pause(false);
   // A gap for every shard does as well.
-  EXPECT_THAT(ErrorOf(mirror.Check(20s)), testing::AnyOf("no error", HasSubstr("two histories")));
+  EXPECT_THAT(ErrorOf(mirror.Check()), testing::AnyOf("no error", HasSubstr("two histories")));
 }
 
 TEST_F(ArchiveHistory, TheMissingBaseOfALaterChainIsNamedAndTheLatestSecondDoesNotGoBack) {
