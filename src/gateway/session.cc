@@ -162,7 +162,7 @@ size_t Session::OnInput(const Bytes& input) {
   closing_ |= dispatcher_.card().killed();
   const uint64_t reads = context_.reads;
   const uint64_t writes = context_.writes;
-  orders().SetPace(pace_.patient(context_.now), in_round, in_round && rounds_.period() > kFlushBeat);
+  orders().SetPace(pace_, in_round, in_round && rounds_.period() > kFlushBeat);
   const size_t consumed = closing_ ? 0 : Consume(input);
   seen.reads = context_.reads - reads;
   seen.writes = context_.writes - writes;
@@ -217,7 +217,7 @@ size_t Session::Consume(const Bytes& input) {
       // Waiting for room could deadlock, with the memory full of halves of commands.
       context_.runtime.Count("gateway.request_refused");
       dispatcher_.BarEverySlot(kRequestsFull);
-      Refuse(kRequestsFull);
+      Refuse(rest, kRequestsFull);
       consumed_ += parser_.Abandon();
       continue;
     } else if (parsed.kind == resp::Parsed::Kind::kIncomplete) {
@@ -228,7 +228,7 @@ size_t Session::Consume(const Bytes& input) {
     } else if (parsed.kind != resp::Parsed::Kind::kNothing) {
       closing_ = parsed.kind == resp::Parsed::Kind::kBroken;
       context_.runtime.Count(closing_ ? "gateway.client_protocol_error" : "gateway.request_too_large");
-      Refuse(parsed.error);
+      Refuse(rest, parsed.error);
     }
     consumed_ += parsed.size;
   }
@@ -320,9 +320,9 @@ void Session::YieldIfLong() {
   }));
 }
 
-void Session::Refuse(std::string_view error) {
+void Session::Refuse(std::string_view unread, std::string_view error) {
+  dispatcher_.SkipUnread(unread);
   if (!dropping_) return dispatcher_.Refuse(error);
-  dispatcher_.Skip({});
   ++dropped_;
   context_.switchboard.Wake(id_);
 }
@@ -363,8 +363,9 @@ void Session::JudgeLoad() {
 void Session::JoinOrLeaveRounds() {
   const Instant now = context_.now;
   const bool patient = context_.streaming && pace_.patient(now);
-  const bool only_writes =
-      dispatcher_.writes_in_a_row() >= kWritesOfAWriter && now - context_.off_beat_at >= kStreamLingers;
+  // A crowd's clients send too seldom to pay for joining, and their loop rests anyway.
+  const bool only_writes = dispatcher_.writes_in_a_row() >= kWritesOfAWriter &&
+                           now - context_.off_beat_at >= kStreamLingers && context_.lone_requests < kClientsOfACrowd;
   if (input_.bytes() > kSmallBytes || !(patient || only_writes)) {
     rounds_.Leave(*stream_);
   } else if (patient || dispatcher_.idle()) {
