@@ -222,7 +222,8 @@ class Search {
          minute != (*minutes)->end() && *minute <= archive::MinuteOf(until.time); ++minute) {
       const auto objects = source_.Objects(*minute, kHeldUpAfter);
       if (!objects) return Fail(objects.error());
-      nearby.insert(nearby.end(), std::ranges::lower_bound(**objects, from), std::ranges::lower_bound(**objects, until));
+      nearby.insert(nearby.end(), std::ranges::lower_bound(**objects, from),
+                    std::ranges::lower_bound(**objects, until));
     }
     const auto unread = std::ranges::find_if(nearby, [this](const LogName& each) { return !source_.Holds(each); });
     if (unread != nearby.end()) source_.Prefetch(std::span(unread, nearby.end()));

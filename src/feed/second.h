@@ -12,8 +12,8 @@ struct Second {
     Coverage coverage = Coverage::kWhole;
     uint64_t before = 0;  // These two are as in Timeline::Verdict.
     uint64_t after = 0;
-    LogIndex timed_after = 0;            // As in the chain of `pieces`.
-    std::vector<archive::Piece> pieces;  // From the one in which the second begins to the one in which it ends.
+    LogIndex timed_after = 0;                 // As in the chain of `pieces`.
+    std::vector<archive::Piece> pieces;       // From the one in which the second begins to the one in which it ends.
     std::optional<archive::Section> earlier;  // The one before them.
     archive::Section later;                   // The one from which they were traced back.
   };
