@@ -222,11 +222,12 @@ class Search {
          minute != (*minutes)->end() && *minute <= archive::MinuteOf(until.time); ++minute) {
       const auto objects = source_.Objects(*minute, kHeldUpAfter);
       if (!objects) return Fail(objects.error());
-      nearby.insert(nearby.end(), std::ranges::lower_bound(**objects, from),
-                    std::ranges::lower_bound(**objects, until));
+      const auto end = (*objects)->end();
+      for (auto object = std::ranges::lower_bound(**objects, from); object != end && *object < until; ++object) {
+        if (!source_.Holds(*object)) source_.Prefetch(std::span(object, end));
+        nearby.push_back(*object);
+      }
     }
-    const auto unread = std::ranges::find_if(nearby, [this](const LogName& each) { return !source_.Holds(each); });
-    if (unread != nearby.end()) source_.Prefetch(std::span(unread, nearby.end()));
     return CheckOneHistory(source_, progress_.second, shards_, progress_.timelines, nearby);
   }
 
