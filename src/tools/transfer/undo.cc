@@ -141,7 +141,11 @@ void Undoer::Write(Errand& errand, UnixMs now) {
 
 bool Undoer::Refused(Errand& errand, wire::Reply reply) {
   if (reply[0].type != TokenType::kError) return false;
-  if (!error_) error_ = reply[0].text;
+  if (!error_) {
+    error_ = reply[0].text;
+    // The error of a queued command would have come first, so a node has refused the condition.
+    if (error_->ends_with("previous errors.")) *error_ += " Upgrade every write node to release 0.6.0, and run it again";
+  }
   errand.refused = true;
   return true;
 }
