@@ -72,7 +72,7 @@ groups:
         expr: >
           min_over_time(tercet_node_merge_debt_bytes[2m])
           - min_over_time(tercet_node_merge_debt_bytes[2m] offset 2m) > 32 * 2^20
-        for: 5m
+        for: 3m  # No longer, since the debt levels off once hand-offs are held back.
         labels: {severity: warning}
         annotations:
           summary: "The merge debt of {{ $labels.instance }} keeps rising."

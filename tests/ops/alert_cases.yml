@@ -409,3 +409,19 @@ tests:
               summary: The merge debt of rising keeps rising.
               action: Add merge nodes, unless the surge will end soon.
       - {alertname: TercetMergeDebtRising, eval_time: 34m}
+
+  # A real surge. The debt levels off once hand-offs are held back, and writes were slowed after nine minutes.
+  - interval: 20s
+    input_series:
+      - series: 'tercet_node_merge_debt_bytes{instance="surge"}'
+        values: >-
+          0 0 4e6 14e6 1e6 10e6 15e6 111e6 221e6 228e6 281e6 307e6 348e6 353e6 398e6 414e6 422e6 449e6 454e6 455e6
+          449e6 449e6 440e6 443e6 431e6 440e6 443e6 513e6 510e6 507e6
+    alert_rule_test:
+      - alertname: TercetMergeDebtRising
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: surge}
+            exp_annotations:
+              summary: The merge debt of surge keeps rising.
+              action: Add merge nodes, unless the surge will end soon.
