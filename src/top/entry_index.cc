@@ -29,7 +29,8 @@ uint32_t HashOfGroup(std::string_view group) { return Checksum(group) >> 1; }
 // Each step along a list is a cache miss that can't begin before the last has ended. So a group has several lists,
 // which are walked side by side. All entries of one key are in the same.
 constexpr uint32_t kListsOfGroup = 8;
-uint32_t HashOfList(uint32_t group, uint32_t key) { return group ^ key % kListsOfGroup; }
+// Their cells lie apart, or they would make long runs in the table.
+uint32_t HashOfList(uint32_t group, uint32_t key) { return group + key % kListsOfGroup * 0x0779b1c3; }
 
 }  // namespace
 
@@ -159,7 +160,8 @@ std::optional<std::string_view> EntryIndex::GroupOf(const KeyRange& range) {
 void EntryIndex::LinkGroups() {
   while (linked_ < items_) {
     const uint32_t end = std::min<uint32_t>(items_, linked_ + kPrefetchKeys);
-    groups_.Reserve(end - linked_, 0);
+    PrefetchBytes(&ItemAt(end - 1), kPrefetchKeys * sizeof(Item));
+    groups_.Reserve(end - linked_, usual_lists_);
     for (uint32_t number = linked_; number < end; ++number)
       groups_.Prefetch(HashOfList(ItemAt(number).link, ItemAt(number).hash));
     for (; linked_ < end; ++linked_) {
@@ -179,6 +181,7 @@ std::optional<std::vector<Entry>> EntryIndex::FindGroup(std::string_view group, 
   LinkGroups();
   std::array<List, kListsOfGroup> lists;
   const uint32_t hash = HashOfGroup(group);
+  for (uint32_t i = 0; i < kListsOfGroup; ++i) groups_.Prefetch(HashOfList(hash, i));
   for (uint32_t i = 0; i < kListsOfGroup; ++i) {
     if (Table::Cell* const head = groups_.Get(HashOfList(hash, i), kAnyValue)) lists[i] = {&head->value, head->value};
   }

@@ -21,7 +21,9 @@ class EntryIndex {
   // `extents` are runs of whole entries. They outlive this, and are only added to. It expects about as much as
   // `previous` has, which may be null.
   EntryIndex(const std::vector<std::string_view>& extents, const EntryIndex* previous)
-      : extents_(extents), usual_keys_(previous != nullptr ? previous->keys() : 0) {}
+      : extents_(extents),
+        usual_keys_(previous != nullptr ? previous->keys() : 0),
+        usual_lists_(previous != nullptr ? previous->groups_.size() : 0) {}
 
   // `entries` lie in that extent, and follow all that was added before.
   void Add(size_t extent, std::string_view entries);
@@ -102,6 +104,7 @@ class EntryIndex {
   const std::vector<std::string_view>& extents_;
   mutable Table keys_;  // The place of each key's latest entry.
   const size_t usual_keys_;
+  const size_t usual_lists_;
   std::vector<std::vector<Item>> pages_;
   uint64_t item_bytes_ = 0;
   uint32_t items_ = 0;
