@@ -13,8 +13,9 @@ namespace {
 Result<> CheckPattern(std::string_view pattern) {
   if (pattern.empty()) return Fail(Code::kInvalid, "it is empty, as a shell's variable is if it is not set");
   if (pattern.size() > kMaxKeyBytes) return Fail(Code::kInvalid, "a pattern may be at most 4 KiB");
-  const std::string_view flaw = resp::FlawOfGlob(pattern);
-  return flaw.empty() ? Result<>() : Fail(Code::kInvalid, fmt::format("'{}' {}", Printable(pattern), flaw));
+  if (const std::string_view flaw = resp::FlawOfGlob(pattern); !flaw.empty())
+    return Fail(Code::kInvalid, fmt::format("'{}' {}", Printable(pattern), flaw));
+  return {};
 }
 
 }  // namespace
@@ -47,7 +48,7 @@ archive::Selection SelectionOf(std::vector<std::string> patterns, Slots slots) {
   }
   archive::Selection selection{RangeOfPrefix(shared), slots};
   if (TagOf(shared) && slots.Has(shared)) selection.slots = {SlotOf(shared), SlotOf(shared)};
-  if (Contains(patterns, std::string(shared) + '*')) return selection;
+  if (std::ranges::count(patterns, std::string(shared) + '*') > 0) return selection;
   selection.matches = [patterns = std::move(patterns)](std::string_view key) {
     return std::ranges::any_of(patterns, [key](const std::string& each) { return resp::GlobMatches(each, key); });
   };
