@@ -131,8 +131,12 @@ Result<> Gathering::FindOwners() {
   return {};
 }
 
+// A range that is being written meets a write in doubt at most moves, so it does not wait long in the hope of a gap. A
+// lull stops no move that has begun, and with slow disks those take 3.5 s more.
 bool Gathering::held_up() const {
-  return met_a_move_ && shared_.runtime.Now() - arrived_at_ > shared_.settings.request_timeout;
+  const Duration waited = shared_.runtime.Now() - arrived_at_;
+  const Duration timeout = shared_.settings.request_timeout;
+  return (met_a_move_ && waited > timeout) || (written_at_a_move_ && waited > timeout / 3);
 }
 
 Result<NodeId> Gathering::SourceOf(ShardId shard) {
@@ -435,7 +439,7 @@ void Gathering::AskCheckAndFetch() {
       },
       [this](const Party&, Check::Reply reply) {
         written_ = reply.written;
-        met_a_move_ |= written_ && !reply.ended.empty();
+        written_at_a_move_ |= written_ && !reply.ended.empty();
         stamped_ = std::max(stamped_, reply.stamped);
         ended_.insert(ended_.end(), reply.ended.begin(), reply.ended.end());
         return written_ ? Fail(Code::kOverloaded, "writes kept landing in the range") : Result<>();

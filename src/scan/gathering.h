@@ -161,6 +161,7 @@ class Gathering {
   Turns::Turn turn_;
   bool written_ = false;
   bool met_a_move_ = false;
+  bool written_at_a_move_ = false;
   UnixMs stamped_ = 0;         // The highest time of day that any shard logged during the cut.
   bool holds_stamps_ = false;  // One has expired a key of the page, so from now on they count as writes.
   int steps_left_ = 0;
