@@ -68,3 +68,30 @@ instead: every `EXEC` must give its true reply, and every count must add up to t
 Slow commits are remembered for a minute, so that status reads the same under a steady load. A program that scales by
 `tercet_cluster_add_role` would then add nodes after a surge. Clearing it at no load alone would miss a load that only
 falls. So it ends once commits have been fast for 5 s, at under half the rate at which they were slow.
+
+## A trial by somebody else
+
+The manual's tracker ran with redis-py 4.3.4 and 7.4, node-redis and ioredis. It sent 36,000 late and repeated messages
+for 3,000 meters, through two killed owners, two killed gateways and a new write node. The index was exact, and so were
+all 2,734 counts, on owners and on backups. A rollback of 60,000 keys beside a writer was killed once, and then lost its
+gateway and an owner while a node joined. Every value and expiry came out right.
+
+Rights, versions of deleted and expired keys, binary delimiters and malformed conditions held. So did counts beside
+20,000 expiries a second. A hundred counts at once, of 80 MB of keys, took a write node from 87 to 271 MiB.
+
+| What was wrong | The cure |
+|---|---|
+| Conditions let an `EXEC` be too large to read. It was refused, but its transaction stayed open, so the connection's next `GET` replied `QUEUED`. | The name of an unread command is looked at, and an `EXEC` ends its transaction. |
+| The alert on merge debt missed a real surge of 20,000 writes a second, with merges capped at 1 MiB a second. The debt rose for three minutes, and levelled off when hand-offs were held back. The made-up series had risen for ever. | It waits three minutes, not five. The recorded series is a test. It fires by the eighth minute, and writes were slowed in the tenth. `tercet_cluster_add_role` named the merge role from the sixth. |
+| A rollback could undo a versioned write. | See [its page](rollback.md#the-last-seconds). |
+
+Counts still delay writers on a busy machine. These are local trials at 200,000 writes a second, alternately alone and
+beside back-to-back counts of a million keys on owners. `tracker.py --rate 200k` makes the same comparison.
+
+| Load of the 32 cores | Writers' p99 alone | Beside counts | A count's median |
+|---|---|---|---|
+| About 40 | 21 and 51 ms | 21 and 39 ms | 0.35 and 0.5 s |
+| About 130 | 24, 23 and 22 ms | 32, 32 and 53 ms | 0.44 to 0.52 s |
+
+No idle machine was measured, so these don't tell the owner's loop from a want of cores. No cure was tried. Deep rows
+could stay bundled up to the fold, as they do for `SCAN`, if the top could still learn its gaps from them.

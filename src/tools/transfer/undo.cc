@@ -144,7 +144,8 @@ bool Undoer::Refused(Errand& errand, wire::Reply reply) {
   if (!error_) {
     error_ = reply[0].text;
     // The error of a queued command would have come first, so a node has refused the condition.
-    if (error_->ends_with("previous errors.")) *error_ += " Upgrade every write node to release 0.6.0, and run it again";
+    if (error_->ends_with("previous errors."))
+      *error_ += " Upgrade every write node to release 0.6.0, and run it again";
   }
   errand.refused = true;
   return true;
