@@ -29,8 +29,12 @@ error stands. A count that fails is not charged to `scan-rate`, like any failed 
 | A million in one tag | 717 and 1,023 ms | 434 and 486 ms | 1.0 ms |
 
 Those keys had been handed off. Just after they were written, the medians for a million were 447 to 677 ms and the worst
-was 1,256 ms. One count of 100 keys straight after the load took 380 ms, which was not explained. Each key still becomes
-a row at its holder and its owner, at about 0.45 us, where decoding it should take a tenth of that.
+was 1,256 ms. One count of 100 keys straight after the load took 380 ms, probably as the first scan waits for the
+directory of tags. Each key still becomes a row at its holder and its owner, at about 0.45 us, where decoding it should take a tenth of that.
+
+Beside 200,000 writes a second on a busy machine, a million keys took 0.3 to 0.6 s, and the first count 1.1 and 1.4 s.
+Counts on owners, one straight after another, raised the writers' p99 from 21 and 22 ms to 36 and 31 ms. So "does not
+delay writers" holds for the cut, and not for the work. The manual sends large counts to backups.
 
 ## Conditions
 
