@@ -21,13 +21,21 @@ class EntryIndex {
   // `extents` are runs of whole entries. They outlive this, and are only added to. It expects about as much as
   // `previous` has, which may be null.
   EntryIndex(const std::vector<std::string_view>& extents, const EntryIndex* previous)
-      : extents_(extents), usual_keys_(previous != nullptr ? previous->keys() : 0) {}
+      : extents_(extents),
+        usual_keys_(previous != nullptr ? previous->keys() : 0),
+        usual_lists_(previous != nullptr ? previous->groups_.size() : 0) {}
 
   // `entries` lie in that extent, and follow all that was added before.
   void Add(size_t extent, std::string_view entries);
   std::optional<Entry> Find(std::string_view key, uint64_t hash) const;
   // Where the entry that Find would give most likely lies. Null if there is surely none.
   const char* Likely(uint64_t hash) const;
+  // Brings the place of the next items towards the processor, one pointer further with each step from 0.
+  void PrefetchEnd(int step) const {
+    if (pages_.empty()) return;
+    step == 0 ? PrefetchLine(&pages_.back())
+              : PrefetchBytes(pages_.back().data() + pages_.back().size(), 3 * kCacheLineBytes);
+  }
   void Prefetch(uint64_t hash) const { keys_.Prefetch(static_cast<uint32_t>(hash)); }
 
   // The start of every key in `range`, through the end of a complete {tag}, if they all have the same.
@@ -102,6 +110,7 @@ class EntryIndex {
   const std::vector<std::string_view>& extents_;
   mutable Table keys_;  // The place of each key's latest entry.
   const size_t usual_keys_;
+  const size_t usual_lists_;
   std::vector<std::vector<Item>> pages_;
   uint64_t item_bytes_ = 0;
   uint32_t items_ = 0;

@@ -5,6 +5,7 @@ import os
 import shutil
 import socket
 import subprocess
+import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -23,6 +24,9 @@ from support.mock_s3 import MockS3
 LATER = 4_000_000_000_000
 LARGE = os.urandom(20_000)
 PACKED = b"a value that compresses " * 2000
+PRINT_PEAK_KIB = """import resource, subprocess, sys
+subprocess.run(sys.argv[1:], check=True)
+print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss, file=sys.stderr)"""
 
 
 @pytest.fixture(autouse=True)
@@ -209,6 +213,21 @@ def test_writes_that_the_archive_does_not_have_yet_are_kept() -> None:
         assert values(cluster, keys) == [b"bad", b"bad", b"bad", b"new", b"new", b"old"]
 
 
+def test_a_versioned_write_between_its_read_and_its_write_is_kept() -> None:
+    keys = ["same value", "first version", "deleted twice", "highest version"]
+    with new_cluster() as cluster:
+        cluster.run("archive", "start", "--to=history")
+        set_all(cluster, keys, "old")
+        to = next_second()
+        send(cluster, [("SET", keys[0], "bad", "IFNEWER", 7), ("SET", keys[1], "bad"), ("DELIFNEWER", keys[2], 7),
+                       ("SET", keys[3], "bad", "IFNEWER", 2**64 - 1)])
+        command = ["rollback", "--from=history", f"--to={to}", f"--until={next_second()}", "--match=*"]
+        later = [("SET", keys[0], "bad", "IFNEWER", 8), ("SET", keys[1], "bad", "IFNEWER", 0), ("DELIFNEWER", keys[2], 8)]
+        with relay(cluster, at_first({b"SET": lambda: send(cluster, later)})) as connect:
+            assert tercet(*command, connect).stdout == counts(1, 3)
+        assert values(cluster, keys) == [b"bad", b"bad", None, b"old"]
+
+
 def test_it_goes_on_after_a_kill_and_through_a_failover_and_a_resize() -> None:
     keys = [f"{{m{number}}}:tariff" for number in range(80_000)]
     with new_cluster(shards=8, write=3) as cluster:
@@ -239,6 +258,26 @@ def test_it_goes_on_after_a_kill_and_through_a_failover_and_a_resize() -> None:
         assert sorted(read("left.jsonl")) == sorted(keys[::1000])
         assert values(cluster, keys) == [key.encode() if i % 1000 else b"bad" for i, key in enumerate(keys)]
         assert not list(Path().glob("tercet-scratch-*"))
+
+
+def test_its_memory_does_not_grow_with_the_values() -> None:
+    def write(keys: list[str], filler: bytes) -> None:
+        for key in keys:
+            set_all(cluster, [key], key.encode() + filler)
+
+    old, keys = os.urandom(2**20), [f"m{number}" for number in range(300)]
+    with new_cluster() as cluster:
+        write(keys[:200], old)
+        settle(cluster)
+        cluster.run("archive", "start", "--to=history")
+        write(keys[200:], old)
+        to = next_second()
+        write(keys[::3], old[::-1])
+        set_all(cluster, keys[1::3] + keys[2::3], "bad")
+        done = cluster.run("rollback", "--from=history", f"--to={to}", f"--until={next_second()}", "--match=m*",
+                           launcher=[sys.executable, "-c", PRINT_PEAK_KIB])
+        assert done.stdout == counts(300, 0) and int(done.stderr.split()[-1]) < 300 * 1024
+        assert all(values(cluster, [key]) == [key.encode() + old] for key in keys)
 
 
 def test_a_mistyped_command_names_the_cause_and_changes_nothing() -> None:
@@ -303,7 +342,7 @@ def test_it_refuses_an_archive_that_may_lack_later_writes() -> None:
 
 def test_it_obeys_users_and_tls() -> None:
     reads = "+info +get +getversion +pexpiretime"
-    users = {"admin": "allkeys +@all", "undoer": f"~a:* {reads} +set +delifeq", "reader": f"%R~a:* {reads}"}
+    users = {"admin": "allkeys +@all", "undoer": f"~a:* {reads} +multi +exec +set +delifeq", "reader": f"%R~a:* {reads}"}
     Path("users").write_text("".join(f"user {name} on >secret-of-the-test {rules}\n" for name, rules in users.items()))
     Path("password").write_text("secret-of-the-test")
     with new_cluster(tls=True, **{"users-file": Path("users").absolute()}) as cluster:
@@ -370,7 +409,7 @@ def test_export_and_delete_take_a_pattern() -> None:
             assert "has a [ with no ]" in refusal(*command, "--dir=cluster", "--match=*[")
             assert "no key matches" in cluster.run(*command, "--match=lp:09").stderr
         assert "--prefix or --match" in refusal("delete", "--dir=cluster")
-        halves = [cluster.run("delete", "--match=*:lp:09", f"--slots={slots}").stdout for slots in ("0-8000", "0-16383")]
+        halves = [cluster.run("delete", "--match=*:lp:09", f"--slots=0-{last}").stdout for last in (8000, 16383)]
         deleted = [int(said.split()[-1][:-1]) for said in halves]
         assert all(deleted) and sum(deleted) == 200
         assert sorted(exported("--dir=cluster")) == sorted(key for key in rows if not key.endswith("lp:09"))

@@ -88,6 +88,8 @@ enum Flag : uint8_t {
 };
 // Of a read, as in ReadMode. Older nodes ignore it.
 inline constexpr uint8_t kUnhurried = 128;
+// Of a request: its reply may briefly wait for those before it. Older nodes ignore it.
+inline constexpr uint8_t kCanWait = 64;
 
 // The only flag of a kSettled.
 inline constexpr uint8_t kClientLeft = 1;
