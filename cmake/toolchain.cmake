@@ -25,7 +25,7 @@ find_package(Boost 1.81 REQUIRED)
 
 add_library(tercet_third_party INTERFACE)
 target_link_libraries(tercet_third_party INTERFACE Boost::headers Threads::Threads)
-foreach(name absl_raw_logging_internal absl_log_severity lz4 zstd utf8proc xxhash ssl crypto)
+foreach(name absl_raw_logging_internal absl_log_severity lz4 utf8proc xxhash ssl crypto)
   find_library(TERCET_LIB_${name} lib${name}.a REQUIRED)
   target_link_libraries(tercet_third_party INTERFACE ${TERCET_LIB_${name}})
 endforeach()

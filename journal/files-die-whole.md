@@ -24,8 +24,8 @@ Disk bytes are for each user byte, on three holders and in three logs. The logs'
 | Half random, half three lifetimes (`appended=0.5 lifetimes=3`) | 6.20; 7.93 | 4.24; 4.22 | 1.27, 1.27 | 4,500 |
 | Random overwrites | 6.12; 7.57 | 6.03; 6.02 | 1.25, 1.27 | 600 |
 
-The targets were 3.6 and 4.0, with space under 1.3. "Before" had eight shards and finer keys, and "now" was run before shards had [thresholds of their own](even-merges.md#shards-that-come-due-together).
-Random overwrites gain only from the third change, so their row shows it alone. The ring gains from the second and third. Classes were not run alone here; in an earlier model they gave nothing without the higher bound, since they triple the files.
+The targets were 3.6 and 4.0, with space under 1.3. "Before" had eight shards and finer keys, and "now" had five, and all but the last of the [staggered thresholds](even-merges.md#shards-that-come-due-together).
+Random overwrites have no deadlines and few files, so their row shows the third change nearly alone. The ring gains from the second and third. Classes were not run alone here; in an earlier model they gave nothing without the higher bound, since they triple the files.
 
 ## The rules
 

@@ -5,7 +5,7 @@ set -euo pipefail
 declare -A needs=(
   [build]="g++ cmake ninja-build libabsl-dev libboost1.81-dev libcli11-dev libexpected-dev libfmt-dev libjemalloc-dev
            liblz4-dev libprotozero-dev libssl-dev libtomlplusplus-dev libxxhash-dev nlohmann-json3-dev libgtest-dev
-           libgmock-dev libutf8proc-dev libzstd-dev"
+           libgmock-dev libutf8proc-dev"
   [run]="etcd-server etcd-client redis-tools"
   [test]="python3-pytest python3-pytest-xdist python3-redis python3-yaml nodejs npm iproute2 nftables openssl
           chromium chromium-driver python3-selenium prometheus prometheus-redis-exporter systemd tcpdump strace gdb

@@ -51,6 +51,7 @@ These are the [journal](../README.md)'s pages on memtables, runs, merges, copies
 | [What `tercet verify` must ask](../verify.md) | decision | current |
 | [Deciding `IFNEWER` without reading](../version-ceilings.md) | decision | current |
 | [Catching up, verifying and purging at size](../wider-upkeep.md) | decision | current |
+| [zstd for large values](../zstd.md) | decision | current |
 | [The deep levels](../details/deep.md) | reference | as of 016d6a7b |
 | [A node's memory](../details/memory.md) | reference | as of 016d6a7b |
 | [Erasing data](../details/purge.md) | reference | as of 016d6a7b |

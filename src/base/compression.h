@@ -7,12 +7,9 @@
 
 namespace tercet {
 
-// zstd makes about a quarter fewer bytes, in two to four times as long. Stored, it requires features::kZstdValues.
-enum class Codec : uint8_t { kLz4, kZstd };
-
 // Compresses `raw` into `out`, which has room for CompressionRoom(raw.size()) bytes, and returns the bytes used.
 // Returns 0 if that would save less than an eighth, which does not repay the time to expand it.
-size_t Compress(std::string_view raw, char* out, Codec codec = Codec::kLz4);
+size_t Compress(std::string_view raw, char* out);
 size_t CompressionRoom(size_t raw_bytes);
 
 // As Compress, for many short inputs, each of which would cost less than clearing the table. Each output expands alone.
@@ -25,7 +22,7 @@ class Compressor {
   std::vector<uint64_t> state_;
 };
 
-// Takes either codec, and is safe on any input. Fails unless it fills `raw` exactly.
+// Safe on any input. Fails unless it fills `raw` exactly.
 [[nodiscard]] bool Expand(std::string_view compressed, std::span<char> raw);
 
 // Whether `compressed_bytes` can expand to `raw_bytes`: a check to make before allocating them.

@@ -16,7 +16,6 @@ struct Settings {
   uint64_t top_bytes = 1 * kGiB;      // Size of the top levels at which a write node hands runs over.
   uint64_t debt_limit_bytes = 8 * kGiB;
   uint64_t large_value_bytes = 1 * kKiB;  // Values from this size up are compressed alone and kept in value files.
-  uint64_t zstd_value_bytes = 8 * kKiB;   // From this size up, workers compress them with zstd in place of LZ4.
   uint64_t log_segment_bytes = 64 * kMiB;
   uint64_t copy_bytes_per_second = 2 * kGiB;  // Cap on copying old files, at each end.
   uint64_t merge_bytes_per_second = 0;        // Cap on heavy merges; 0 is none.

@@ -49,8 +49,6 @@ constexpr auto kSettings = std::to_array<Setting>({
      "Debt at which a write node refuses writes."},
     {"large_value_bytes", &S::large_value_bytes, kBytes, 64, kMaxValueBytes,
      "Values from this size up go in value files."},
-    {"zstd_value_bytes", &S::zstd_value_bytes, kBytes, 64, kMaxValueBytes,
-     "Values from this size up to 2MiB are compressed with zstd, and not LZ4."},
     {"log_segment_bytes", &S::log_segment_bytes, kBytes, kLeastBytes, kGiB, "Size of one file of the log."},
     {"copy_bytes_per_second", &S::copy_bytes_per_second, kBytes, kLeastBytes, kMostBytes,
      "Cap on copying old files, at each end."},

@@ -96,7 +96,4 @@ inline constexpr Feature kStemLists{5};
 // Each backup checks the shards that it ships for a snapshot.
 inline constexpr Feature kSharedSnapshotChecks{5};
 
-// A large value may be compressed with zstd.
-inline constexpr Feature kZstdValues{5};
-
 }  // namespace tercet::features

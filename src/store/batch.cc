@@ -3,6 +3,7 @@
 #include <array>
 #include <cstring>
 
+#include "base/compression.h"
 #include "store/key.h"
 
 namespace tercet {
@@ -20,17 +21,6 @@ void AppendEntry(Buffer& batch, std::string_view key, const State& state) {
   batch.Advance(value_at - start + state.stored.copy(value_at, state.stored.size()));
 }
 
-// The value stays plain unless that saves enough. Requires: it is plain.
-void AppendCompressed(Buffer& batch, std::string_view key, State state, Codec codec) {
-  Buffer compressed;
-  compressed.Advance(Compress(state.stored, compressed.Room(CompressionRoom(state.size)), codec));
-  if (!compressed.empty()) {
-    state.form = Form::kCompressed;
-    state.stored = compressed.view();
-  }
-  AppendEntry(batch, key, state);
-}
-
 }  // namespace
 
 std::string EncodeStamps(const ShardTime& time) {
@@ -46,26 +36,21 @@ std::string EncodeStamps(const ShardTime& time) {
 
 void AppendMutation(Buffer& batch, const Mutation& mutation, size_t large_value_bytes) {
   State state{.version = mutation.version, .forget_at = mutation.forget_at};
+  Buffer compressed;
   if (mutation.value) {
     state.form = Form::kPlain;
     state.expires_at = mutation.expires_at;
     state.stored = *mutation.value;
     state.size = state.stored.size();
-    if (state.size >= large_value_bytes) return AppendCompressed(batch, mutation.key, state, Codec::kLz4);
+    if (state.size >= large_value_bytes) {
+      compressed.Advance(Compress(state.stored, compressed.Room(CompressionRoom(state.size))));
+    }
+  }
+  if (!compressed.empty()) {
+    state.form = Form::kCompressed;
+    state.stored = compressed.view();
   }
   AppendEntry(batch, mutation.key, state);
-}
-
-Buffer CompressValues(std::string_view batch, size_t least_bytes, Codec codec) {
-  Buffer result;
-  result.Room(batch.size());
-  VisitBatch(batch, kSkipStamps, [&](const Entry& entry) {
-    const State state = ParseState(entry.state).value();
-    if (state.form == Form::kPlain && state.size >= least_bytes)
-      return AppendCompressed(result, entry.key, state, codec);
-    AppendEntry(result, entry.key, state);
-  });
-  return result;
 }
 
 void AppendExpiring(Buffer& batch, const Entry& entry, UnixMs expires_at) {

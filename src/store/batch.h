@@ -8,7 +8,6 @@
 #include "base/callback.h"
 #include "base/check.h"
 #include "base/codec.h"
-#include "base/compression.h"
 #include "store/state.h"
 
 namespace tercet {
@@ -28,8 +27,6 @@ struct Mutation {
 // A value of `large_value_bytes` or more is compressed here, once, and stays so until a client reads it.
 void AppendMutation(Buffer& batch, const Mutation& mutation, size_t large_value_bytes);
 void AppendMutation(std::string& batch, const Mutation& mutation, size_t large_value_bytes);
-// The same entries, with each plain value of `least_bytes` or more compressed. Requires: `batch` has no stamps.
-Buffer CompressValues(std::string_view batch, size_t least_bytes, Codec codec);
 
 // A stamp raises one of the shard's logged times, from the end of its batch on. It starts like an entry with no state,
 // with its kind in place of the key's size. This makes one for each of the times that is not zero.

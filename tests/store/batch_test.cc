@@ -29,29 +29,6 @@ TEST(Batch, RoundTripsEveryKindOfMutation) {
   }
 }
 
-TEST(Batch, ValuesMayBeCompressedLaterByEitherCodec) {
-  sim::Random random(1);
-  // The last would pass the bound on expansion under zstd.
-  const std::vector<std::string> values = {"small", RandomText(random, 20000, true), RandomText(random, 20000, false),
-                                           std::string(kMiB, '\0')};
-  std::string plain;
-  for (const std::string& value : values) AppendMutation(plain, {"key", value, 7, 0, 300}, SIZE_MAX);
-  AppendMutation(plain, {"gone", std::nullopt, 8, 400}, SIZE_MAX);
-  for (const Codec codec : {Codec::kLz4, Codec::kZstd}) {
-    const Buffer batch = CompressValues(plain, kLarge, codec);
-    EXPECT_LT(batch.size(), 45000);
-    const std::vector<Entry> entries = EntriesOf(batch.view());
-    ASSERT_EQ(entries.size(), values.size() + 1);
-    for (size_t i = 0; i < values.size(); ++i) {
-      const Row row = Must(RowOf(entries[i].state, false));
-      EXPECT_TRUE(row.value.view() == values[i] && row.version == 7 && row.expires_at == 300) << i;
-    }
-    EXPECT_EQ(entries.back().state, EntriesOf(plain).back().state);
-    const std::string_view state = entries[1].state;
-    for (size_t size = 1; size < state.size(); size += 97) EXPECT_FALSE(RowOf(state.substr(0, size), false));
-  }
-}
-
 TEST(Batch, HasTheBytesThatTheManualGives) {
   using namespace std::string_literals;
   // The first two entries are as release 0.1.0 wrote them.

@@ -56,5 +56,5 @@ set_target_properties(next_parts tercet_next PROPERTIES EXPORT_COMPILE_COMMANDS 
 
 # Its symbols are hidden, so one process can run both releases.
 add_library(next_release SHARED next_release.cc)
-target_link_libraries(next_release PRIVATE next_parts tercet_fmt ${TERCET_LIB_lz4} zstd utf8proc xxhash crypto)
+target_link_libraries(next_release PRIVATE next_parts tercet_fmt ${TERCET_LIB_lz4} utf8proc xxhash crypto)
 target_link_options(next_release PRIVATE LINKER:-Bsymbolic LINKER:--no-undefined)

@@ -12,7 +12,6 @@ WriteStage::WriteStage(WriteContext& context, Host& host)
       host_(host),
       open_(context.open),
       versions_(context.tops.versions()),
-      compressor_(context.node, [this] { advance_.Request(); }),
       advance_(context.node.runtime, [this] { Advance(); }) {}
 
 inline StagedWrite& WriteStage::Begin(Slot slot, Ticket ticket) {
@@ -34,9 +33,7 @@ inline StagedWrite& WriteStage::Begin(Slot slot, Ticket ticket) {
 
 inline void WriteStage::Encode(StagedWrite& write, const Mutation& mutation, uint64_t hash) {
   const size_t before = newest_->entries.size();
-  const bool later = mutation.value && compressor_.Takes(mutation.value->size(), before);
-  newest_->wants_job |= later;
-  AppendMutation(newest_->entries, mutation, later ? SIZE_MAX : context_.node.settings.large_value_bytes);
+  AppendMutation(newest_->entries, mutation, context_.node.settings.large_value_bytes);
   newest_->places.push_back({static_cast<uint32_t>(hash), write.bytes});
   if (mutation.expires_at != 0) {
     TERCET_CHECK(write.keys == 0);
@@ -134,22 +131,20 @@ inline bool WriteStage::TryToEnter(const StagedWrite& write, std::string_view en
   return true;
 }
 
-bool WriteStage::Waits(const Group& group) const {
-  if (group.job && !group.job->done) return true;
+bool WriteStage::AwaitsClock(const Group& group) const {
   return group.clock_round != 0 && context_.clock_check.Of(group.clock_round) == ClockCheck::Verdict::kAwaited;
 }
 
 void WriteStage::PassOn(size_t most_held_bytes) {
   if (newest_->count > 0) {
-    if (std::exchange(newest_->wants_job, false)) newest_->job = compressor_.Start(std::exchange(newest_->entries, {}));
-    if (held_.empty() && !Waits(*newest_)) return PassOn(*newest_);
+    if (held_.empty() && !AwaitsClock(*newest_)) return PassOn(*newest_);
     if (spare_.empty()) spare_.push_back(std::make_unique<Group>());
     held_bytes_ += newest_->bytes();
     held_.push_back(std::exchange(newest_, std::move(spare_.back())));
     spare_.pop_back();
     LimitHold();
   }
-  while (!held_.empty() && (held_bytes_ > most_held_bytes || !Waits(*held_.front()))) {
+  while (!held_.empty() && (held_bytes_ > most_held_bytes || !AwaitsClock(*held_.front()))) {
     Group& group = *spare_.emplace_back(std::move(held_.front()));
     held_.pop_front();
     held_bytes_ -= group.bytes();
@@ -159,32 +154,14 @@ void WriteStage::PassOn(size_t most_held_bytes) {
 
 void WriteStage::LimitHold() {
   if (held_.empty() || std::exchange(hold_limited_, true)) return;
-  context_.node.runtime.After(
-      kLongestHold, life_.Bind([this, round = held_.front()->clock_round, job = held_.front()->job] {
-        hold_limited_ = false;
-        const bool awaits_clock = round != 0 && context_.clock_check.Of(round) == ClockCheck::Verdict::kAwaited;
-        awaits_clock || (job && !job->done) ? Drain() : Advance();
-        LimitHold();
-      }));
-}
-
-void WriteStage::TakeCompressed(Group& group) {
-  group.entries = compressor_.Finish(*std::exchange(group.job, nullptr));
-  std::string_view rest = group.entries.view();
-  Place* place = group.places.data();
-  for (StagedWrite& write : group.writes()) {
-    write.bytes = 0;
-    for (size_t key = 0; key < write.keys; ++key) {
-      const auto bytes = static_cast<uint32_t>(FirstEntry(rest).end() - rest.data());
-      place++->offset = std::exchange(write.bytes, write.bytes + bytes);
-      rest.remove_prefix(bytes);
-    }
-  }
-  TERCET_CHECK(rest.empty());
+  context_.node.runtime.After(kLongestHold, life_.Bind([this, round = held_.front()->clock_round] {
+    hold_limited_ = false;
+    context_.clock_check.Of(round) == ClockCheck::Verdict::kAwaited ? Drain() : Advance();
+    LimitHold();
+  }));
 }
 
 void WriteStage::PassOn(Group& group) {
-  if (group.job) TakeCompressed(group);
   group.wanted.Fetch();
   FetchRows(group);
   boost::container::static_vector<ShardId, kMostWrites> shards;

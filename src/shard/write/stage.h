@@ -7,7 +7,6 @@
 
 #include "base/prefetch_list.h"
 #include "runtime/schedule.h"
-#include "shard/write/value_compressor.h"
 #include "shard/write/write_context.h"
 #include "top/recent_versions.h"
 
@@ -20,7 +19,7 @@ namespace tercet {
 // shard's line. Any other, and any that something may hold up, goes to its shard's WriteQueue.
 //
 // A group of writes that sets deadlines first waits here for its ClockCheck, and later groups behind it. If that takes
-// long, they go on, and wait in their queues. A group with large values waits likewise for its ValueCompressor.
+// long, they go on, and wait in their queues.
 class WriteStage {
  public:
   class Host {
@@ -55,16 +54,14 @@ class WriteStage {
 
   struct Group {
     std::span<StagedWrite> writes() { return std::span(room).first(count); }
-    size_t bytes() const { return sizeof(Group) + (job ? job->plain : entries).size(); }
+    size_t bytes() const { return sizeof(Group) + entries.size(); }
 
     std::array<StagedWrite, kMostWrites> room;
     size_t count = 0;
     Buffer entries;
     std::vector<Place> places;  // Each counts from the start of its write.
     PrefetchList<3 * kMostWrites> wanted;
-    ClockCheck::Round clock_round = 0;          // The latest of its writes'.
-    bool wants_job = false;                     // It has values that were left plain.
-    std::shared_ptr<ValueCompressor::Job> job;  // While there is one, it has the entries.
+    ClockCheck::Round clock_round = 0;  // The latest of its writes'.
   };
 
   StagedWrite& Begin(Slot slot, Ticket ticket);
@@ -74,8 +71,7 @@ class WriteStage {
   void FetchRows(Group& group);
   void PassOn(size_t most_held_bytes);
   void PassOn(Group& group);
-  bool Waits(const Group& group) const;
-  void TakeCompressed(Group& group);
+  bool AwaitsClock(const Group& group) const;
   void LimitHold();
   bool TryToEnter(const StagedWrite& write, std::string_view entries, std::span<const Place> places,
                   const TimeOfDay& now);
@@ -84,7 +80,6 @@ class WriteStage {
   Host& host_;
   OpenBatches& open_;
   RecentVersions& versions_;
-  ValueCompressor compressor_;
 
   std::unique_ptr<Group> newest_ = std::make_unique<Group>();
   std::deque<std::unique_ptr<Group>> held_;  // Oldest first.
