@@ -58,4 +58,4 @@ Begin a new patch with a line such as `Base: 016d6a7b. Result: No gain.`, and na
 | [write-back-top](write-back-top.patch) | e9fdb89 | A trial of writing the top's files back in pieces. | [Why slots paused](../pauses.md) |
 | [write-cost-trials](write-cost-trials.patch) | 4ec383a4 | The programs of three small trials. | [What is left in the cost and the tail of a write](../write-costs.md) |
 | [write-pacing-trials](write-pacing-trials.patch) | 14a8b98d | One buffer for a frame's records gained nothing, and racing both members gained a tenth of the latency only under heavy noise. | [What is left of a write's cost on owners and backups](../flat-writes.md); [Where a write waits on noisy links](../noisy-links.md) |
-| [zstd-values](zstd-values.patch) |  |  | [zstd for large values](../zstd.md) |
+| [zstd-values](zstd-values.patch) | afcd3b3a | A quarter to a half fewer bytes for more CPU, and its p99 is not settled. | [zstd for large values](../zstd.md) |
