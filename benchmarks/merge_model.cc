@@ -290,6 +290,7 @@ struct Samples {
 void RunModel(const Options& options) {
   Written written;
   std::vector<ModelShard> shards;
+  shards.reserve(static_cast<size_t>(options.shards));
   for (ShardId id = 0; id < options.shards; ++id) shards.emplace_back(options, id, written);
   MergeAll(shards, 0);
 
