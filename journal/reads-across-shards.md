@@ -83,4 +83,7 @@ Of 1,500 seeds of the simulator, 600 before these fixes and 900 after, none gave
 | The stage ignores the echo's stamp | Nothing, even in three scripts written for it: a deposed owner hears of the seal first. `Leader::OnEcho` now uses the same predicate, which `echo_test.cc` covers. |
 | The stage ignores the lease, or the end of the epoch; it caches the row of a lookup with `newer`; a short page's bundle ends a read; a load keeps cached rows | Nothing in the stage's tests. The first four also passed 16 to 40 seeds. The other tests were not run on them. |
 
+`tests/whole/staged_read_test.cc` now plays the shard, its partner and its holder. With one more test of the stage, it catches the
+faults of the last three rows.
+
 Of the batcher's tests, those of joining and waiting went with that behaviour. The stage's tests now cover a read that is too large alone, and `GET`s that are too large together.

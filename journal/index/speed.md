@@ -32,6 +32,7 @@ These are the [journal](../README.md)'s pages on the cost of requests, overload,
 | [What is left in the cost of reads](../read-costs.md) | decision | current |
 | [The read path](../read-path.md) | decision | current |
 | [Reads across shards](../reads-across-shards.md) | decision | current |
+| [Reads ride on the packets of the log](../reads-ride-along.md) | decision | current |
 | [What a write costs on its owner, and what was tried](../request-path-cost.md) | decision | current |
 | [What grew with the cluster](../scaling.md) | decision | current |
 | [Reads in stages](../staged-reads.md) | decision | current |
