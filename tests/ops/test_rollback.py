@@ -222,7 +222,8 @@ def test_a_versioned_write_between_its_read_and_its_write_is_kept() -> None:
         send(cluster, [("SET", keys[0], "bad", "IFNEWER", 7), ("SET", keys[1], "bad"), ("DELIFNEWER", keys[2], 7),
                        ("SET", keys[3], "bad", "IFNEWER", 2**64 - 1)])
         command = ["rollback", "--from=history", f"--to={to}", f"--until={next_second()}", "--match=*"]
-        later = [("SET", keys[0], "bad", "IFNEWER", 8), ("SET", keys[1], "bad", "IFNEWER", 0), ("DELIFNEWER", keys[2], 8)]
+        later = [("SET", keys[0], "bad", "IFNEWER", 8), ("SET", keys[1], "bad", "IFNEWER", 0),
+                 ("DELIFNEWER", keys[2], 8)]
         with relay(cluster, at_first({b"SET": lambda: send(cluster, later)})) as connect:
             assert tercet(*command, connect).stdout == counts(1, 3)
         assert values(cluster, keys) == [b"bad", b"bad", None, b"old"]
@@ -342,7 +343,8 @@ def test_it_refuses_an_archive_that_may_lack_later_writes() -> None:
 
 def test_it_obeys_users_and_tls() -> None:
     reads = "+info +get +getversion +pexpiretime"
-    users = {"admin": "allkeys +@all", "undoer": f"~a:* {reads} +multi +exec +set +delifeq", "reader": f"%R~a:* {reads}"}
+    writes = "+multi +exec +set +delifeq"
+    users = {"admin": "allkeys +@all", "undoer": f"~a:* {reads} {writes}", "reader": f"%R~a:* {reads}"}
     Path("users").write_text("".join(f"user {name} on >secret-of-the-test {rules}\n" for name, rules in users.items()))
     Path("password").write_text("secret-of-the-test")
     with new_cluster(tls=True, **{"users-file": Path("users").absolute()}) as cluster:
