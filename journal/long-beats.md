@@ -14,6 +14,8 @@ the data was in memory, which leaves out what syncs cost. Each was run once.
 
 ## The rule
 
+[A later trace](write-latency-floor.md) tightened the first condition below, and put all owners on the same beats.
+
 A stream is flushed at multiples of 4, 8 or 12 ms on the wall clock. `BeatPacer` picks the longest that these allow:
 
 | Condition | Why |

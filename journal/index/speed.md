@@ -38,6 +38,7 @@ These are the [journal](../README.md)'s pages on the cost of requests, overload,
 | [Staged writes](../staged-writes.md) | decision | current |
 | [What the top costs on the rollout mix](../top-cost.md) | decision | current |
 | [What is left in the cost and the tail of a write](../write-costs.md) | decision | current |
+| [The floor under a write's p99, and what a record costs](../write-latency-floor.md) | decision | current |
 | [The write path: batching, and what the profiles showed](../write-path.md) | decision | current |
 | [What the fixes of 0.3.0 cost](../cost-of-the-fixes.md) | figures | of its time |
 | [Benchmarks](../details/benchmarks.md) | figures | as of 016d6a7b |
