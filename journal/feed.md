@@ -93,6 +93,9 @@ The process took at most 365 MiB. With 1,500 clients that asked and never read, 
 
 Three redis-py readers, of one, two and 16 streams, took each request to one of two feeds at random. Their entries were compared, key by key and in order, with 30,000 acknowledged sets, deletions and transactions, some with expiries and some of 900 KB.
 From a folder and from MinIO, they were exact and had no gap through a killed owner, backup and feed, a frozen backup, a resize of both roles, a purge, and a kill of all nodes for 6 s. So was a reader that then began from the first id. A stop and start of the archive gave each stream one gap.
+Beside 3,000 stalled clients the process took 241 MiB, and a reader got all its changes and then the error of a demotion.
+
+The search for forks reads the heads of objects 3 s ahead. In local trials with the mock of S3 on a very busy machine, a cold backlog of five seconds was up to 11% slower. The delay at p99 was 3.02, 2.13 and 1.97 s with it, and 1.98, 2.00 and 2.06 s without.
 
 ## What is left
 
