@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstring>
 
 #include "base/buffer.h"
@@ -50,7 +51,7 @@ class LinkOutput {
     if (frames_.size() + bytes > kFullBytes) Flush();
     char* const frame = frames_.Room(bytes);
     // The header comes last, since to read it just after its fields were set stalls the processor.
-    body.copy(frame + sizeof(header), body.size());
+    std::copy(body.begin(), body.end(), frame + sizeof(header));
     std::memcpy(frame, &header, sizeof(header));
     frames_.Advance(bytes);
   }

@@ -311,16 +311,17 @@ size_t RequestQueue::OnPlainReplies(Link& link, std::string_view frames) {
   constexpr size_t kMostAtOnce = 64;
   size_t plain = 0;
   for (std::string_view rest = frames; plain < kMostAtOnce; ++plain) {
-    const std::optional<link::Frame> frame = link::PeekFrame(rest);
-    if (!frame || frame->header.kind != link::Kind::kReply || frame->header.client != session_ ||
-        frame->header.code != Code() || !frame->whole() || frame->body.size() > kPlainReplyBytes) {
+    if (rest.size() < sizeof(link::Header)) break;
+    const auto header = LoadRaw<link::Header>(rest.data());
+    if (header.kind != link::Kind::kReply || header.client != session_ || header.code != Code() ||
+        header.size > std::min(kPlainReplyBytes, rest.size() - sizeof(header))) {
       break;
     }
-    const PendingRequest& pending = At(sequence_of(frame->header));
+    const PendingRequest& pending = At(sequence_of(header));
     PrefetchLine(&pending.text);
-    PrefetchLine(&pending.sent);
+    PrefetchLine(&pending.mark);
     PrefetchLine(&pending.state);
-    rest.remove_prefix(frame->size());
+    rest.remove_prefix(sizeof(header) + header.size);
   }
 
   Positions& positions = context_.shared.positions;

@@ -99,7 +99,9 @@ size_t Sender::OnInput(const Bytes& input) {
       break;
     }
     bool sound = WellFormed(frame->header);
-    if (sound && frame->whole()) {
+    if (sound && frame->whole() && frame->header.kind == Kind::kRequest) {
+      sound = OnRequest(frame->header, std::string_view(input.data() + consumed + sizeof(Header), frame->header.size));
+    } else if (sound && frame->whole()) {
       sound = OnFrame(*frame, input);
     } else if (sound && context_.RequestFits(frame->header.size)) {
       input_.Set(context_.request_bytes, frame->size());
@@ -127,7 +129,6 @@ void Sender::Resume() {
 }
 
 bool Sender::OnFrame(const Frame& frame, const Bytes& input) {
-  if (frame.header.kind == Kind::kRequest) return OnRequest(frame.header, frame.body);
   if (frame.header.kind == Kind::kHail) return OnHail(input.Share(frame.body));
   if ((frame.header.flags & kClientLeft) != 0) {
     if (const auto remote_session = remote_sessions_.find(frame.header.client);
@@ -139,7 +140,7 @@ bool Sender::OnFrame(const Frame& frame, const Bytes& input) {
   return settled.has_value();
 }
 
-bool Sender::OnRequest(const Header& header, std::optional<std::string_view> body) {
+bool Sender::OnRequest(const Header& header, const std::optional<std::string_view>& body) {
   if (latest_.second == nullptr || latest_.first != header.client) {
     if (remote_sessions_.size() >= kMostRemoteSessions && !remote_sessions_.contains(header.client)) return false;
     RemoteSession*& remote_session = remote_sessions_[header.client];

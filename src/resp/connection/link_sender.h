@@ -56,7 +56,7 @@ class Sender final : StreamHandler {
   void OnClosed(const Error& /*why*/) override { Detach(); }
 
   // These return false if the gateway has broken the protocol.
-  bool OnRequest(const Header& header, std::optional<std::string_view> body);
+  bool OnRequest(const Header& header, const std::optional<std::string_view>& body);
   bool OnFrame(const Frame& frame, const Bytes& input);
   bool OnHail(const Bytes& body);
   // Returns false if the gateway has it already.

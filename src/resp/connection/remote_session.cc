@@ -40,7 +40,7 @@ RemoteSession::~RemoteSession() {
   sender_.Forget(number_);
 }
 
-bool RemoteSession::Take(const Header& header, std::optional<std::string_view> body) {
+bool RemoteSession::Take(const Header& header, const std::optional<std::string_view>& body) {
   unused_ticks_ = 0;
   pipeline_.set_scans_wanted(true);  // Another client may have the number of one that has left.
   if (backlog_.empty() && CanStart(header, body)) {
@@ -69,7 +69,7 @@ void RemoteSession::Orphan() {
   orphaned_ = !pipeline_.empty();
 }
 
-bool RemoteSession::CanStart(const Header& header, std::optional<std::string_view> body) {
+bool RemoteSession::CanStart(const Header& header, const std::optional<std::string_view>& body) {
   if (orphaned_ || !pipeline_.has_room() || ((header.flags & kWrites) != 0 && !context_.backend.accepting())) {
     return false;
   }
@@ -143,7 +143,7 @@ std::optional<Error> RemoteSession::Obstacle(const Header& header) const {
   return Error{Code::kMoved, "the slot has changed hands"};
 }
 
-void RemoteSession::Start(const Header& header, std::optional<std::string_view> body) {
+void RemoteSession::Start(const Header& header, const std::optional<std::string_view>& body) {
   const bool writes = (header.flags & kWrites) != 0;
   if ((header.flags & kLeads) != 0 && header.slot != kNoSlot) pipeline_.fence().Lift(header.slot);
   if (pipeline_.empty()) pipeline_.OnCaughtUp();
@@ -157,12 +157,13 @@ void RemoteSession::Start(const Header& header, std::optional<std::string_view> 
   pipeline_.set_reply_room(size_t{1} << header.room);
   pipeline_.set_write_id({sender_.name(), header.number});
 
+  std::string_view text = body ? std::string_view(body->data(), body->size()) : "";
   Fate fate{Fate::Kind::kNotApplied};
   uint8_t flags = 0;
   if ((header.flags & kAgain) != 0 && body) {
-    fate = FateOf(header, *body);
+    fate = FateOf(header, text);
     if (fate.kind == Fate::Kind::kNotApplied) flags = kNeverApplied;
-    body->remove_suffix(sizeof(FirstSent));
+    text.remove_suffix(sizeof(FirstSent));
   }
   const auto turn_back = [&](const char* why) {
     context_.runtime.Count("resp.link.request_turned_back");
@@ -180,11 +181,11 @@ void RemoteSession::Start(const Header& header, std::optional<std::string_view> 
     pipeline_.AddRefusal(header.slot, writes, *obstacle);
   } else if (fate.kind != Fate::Kind::kNotApplied) {
     AnswerFromLog(header, fate);
-  } else if (body->empty()) {
+  } else if (text.empty()) {
     auto probe = std::make_shared<ProbeJob>(client_.protocol);
     probe->slot = header.slot;
     pipeline_.Add(std::move(probe));
-  } else if (!DispatchAll(*body, context_.words, dispatch)) {
+  } else if (!DispatchAll(text, context_.words, dispatch)) {
     lacks_room ? turn_back("a node's memory for requests is full")
                : dispatcher_.Refuse("ERR the gateway sent a malformed request");
   }

@@ -20,7 +20,7 @@ class RemoteSession final : public Occupant {
   ~RemoteSession() override;
 
   // With no body, the node had no memory for it. Returns false if the gateway has broken the protocol.
-  [[nodiscard]] bool Take(const Header& header, std::optional<std::string_view> body);
+  [[nodiscard]] bool Take(const Header& header, const std::optional<std::string_view>& body);
   // Its link has ended. What has not begun never will, and the next link's requests wait for the rest to end.
   void Orphan();
 
@@ -49,10 +49,10 @@ class RemoteSession final : public Occupant {
     uint8_t flags = 0;    // Of its reply.
   };
 
-  bool CanStart(const Header& header, std::optional<std::string_view> body);
+  bool CanStart(const Header& header, const std::optional<std::string_view>& body);
   // Waits at the turnstile, if the request has very many keys and must wait for others like it.
   bool WaitsForHeavy(std::string_view body);
-  void Start(const Header& header, std::optional<std::string_view> body);
+  void Start(const Header& header, const std::optional<std::string_view>& body);
   // These three are for a write that is sent kAgain. One waits a moment for its fate, which is quicker than a refusal.
   Fate FateOf(const Header& header, std::string_view body);
   bool WaitsForFate(const Header& header, std::string_view body);

@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <string_view>
 
+#include "base/prefetch.h"
 #include "base/raw.h"
 #include "resp/protocol/text.h"
 
@@ -39,6 +40,11 @@ class ShortCommand {
   [[gnu::always_inline]] bool Parse(std::string_view input) {
     const char* at = input.data();
     const char* const end = at + input.size();
+    // Parsing leaps over values, which the processor can't foresee. More commands mostly follow in the same buffer.
+    const uintptr_t ahead = reinterpret_cast<uintptr_t>(at) + kAheadBytes;
+#pragma GCC unroll 6
+    for (size_t line = 0; line < 6; ++line)
+      PrefetchLine(reinterpret_cast<const void*>(ahead + line * kCacheLineBytes));  // NOLINT(performance-no-int-to-ptr)
     size_t count = 0;
     if (!ReadHeader(at, end, '*', count) || count == 0 || count > words_.size()) return false;
     for (size_t i = 0; i < count; ++i) {
@@ -59,6 +65,8 @@ class ShortCommand {
   std::string_view text() const { return text_; }
 
  private:
+  static constexpr size_t kAheadBytes = 768;
+
   // For a number that mostly has one digit.
   [[gnu::always_inline]] static bool ReadHeader(const char*& at, const char* end, char type, size_t& number) {
     if (end - at >= 4) {
