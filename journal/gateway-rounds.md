@@ -45,3 +45,35 @@ At the owner, frames, remote sessions and replies are about 5% of the loop outsi
 
 Replies keep their order, so they all wait for it. Requests do not: those for other owners are sent and applied until 8,192 or the client's part of the memory are outstanding, or the oldest has waited half a second at a node that still answers. Only a write behind a read of its own slot waits, and whatever follows a scan across shards.
 `GatewayThreads.ASlowOwnerHoldsUpOnlyRepliesAlsoWhenAMoveIsDue` checks that.
+
+## Fewer rounds
+
+This replaces the second round in each beat, and the rule about fewer than eight replies. At 750,000 writes a second on
+two threads, a local trace had 69,000 receives and sends a second. Half were on the sockets of clients that only read,
+which had 1.4 reads in each round.
+
+| Change | Why |
+|---|---|
+| One round a beat. It begins as early as its cost requires, 1 to 3 ms before the beat, and yields every 0.8 ms | It halves the receives, and the acknowledgements that each sets off. Nodes work on the first packets meanwhile |
+| Clients that only read are read in every second round | Their packets carry least. It adds 2 ms to their median |
+| A link with 512 requests under way is read at once | That gives writes back the wait that the first row adds |
+| Replies leave once all of one round's are there, or after about 4 ms | One send for each round, and no wait for the next. Batches of reads get the same |
+| One batch ends a client's patience for a beat, and a second for 100 ms | The reads behind each `RANGE` had passed for a batch, and so a few clients always had packets of their own. After a stall every client did, for a second |
+| A node holds a stream's replies while they leave gaps, for 2 ms at most | Each of an owner's eight standbys freed a few replies of every link |
+| Connections with TLS move between threads too | They had kept a gateway on all its threads. Not timed |
+
+A thin load, as a local trial of one run each: eight owners, and 5,000 writes a second of the mix on each link.
+
+| Build | Packets with data a second, to an owner | From an owner | Read p50, ms | Gateway, µs a write |
+|---|---|---|---|---|
+| Before | 251 | 488 | 7.7 | 3.5 |
+| With the first five rows | 391 | 385 | 0.7 | 5.0 |
+| With the node's hold, on links in rounds | 251 | 264 | 0.8 | 4.7 |
+
+**Thin readers leave the rounds, which we had not foreseen.** A client is patient only if it sends while it is owed a
+reply. The old rounds delayed replies enough to keep that so. Now a reader at 90 reads a second on a near cluster is served
+at once, ten times sooner and at a price in packets. Where a read takes milliseconds it stays patient. The hold was then
+extended to links that such readers keep out of the rounds, which was not timed.
+
+Requests still leave for an owner every 4 ms, though it may flush every 12. A gateway could read thin writers only before
+the long beat. But an owner shortens its beat without notice, and judges by the rate of arrivals, so that was not built.

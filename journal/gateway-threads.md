@@ -29,7 +29,7 @@ A reload hands connections over with only their `ConnectionState`. That forgets 
 - A connection moves only when all its requests are answered, so receipts and lanes have nothing to carry.
 - One with a transaction, a watch, a doubt, a bar or a refusal that it has yet to learn from stays until that is over.
 - A client that does not stream moves between two of its calls. A stream is paused until it has drained. If no reply comes for 100 ms, the pause ends, so one slow owner does not hold up the requests for the others.
-- Connections with TLS stay, since `Connection::Loosen` takes only plain sockets. They get rounds, but no packing.
+- Connections with TLS stay, since `Connection::Loosen` takes only plain sockets. They got rounds, but no packing, until [their transport moved too](gateway-rounds.md#fewer-rounds).
 
 Seeds move connections at random, by the chaos site `gateway.move`.
 

@@ -35,6 +35,7 @@ writes.
 | [Idle links rest, and the slot table comes in steps](../gateway-idle-links.md) | decision | current |
 | [How a gateway restarts, stops and crashes](../gateway-restart.md) | decision | current |
 | [A gateway serves a stream in rounds](../gateway-rounds.md) | decision | current |
+| [A gateway takes a pipeline in runs](../gateway-runs.md) | decision | current |
 | [A gateway packs pipelines onto few threads](../gateway-threads.md) | decision | current |
 | [The gateway's request path](../gateway.md) | decision | current |
 | [Huge commands and pipelines](../huge-requests.md) | decision | current |
