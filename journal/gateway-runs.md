@@ -54,7 +54,9 @@ in a run. So those have only local trials, on a busy machine of another kind.
 | Gateway, µs for a hot `GET`, 48 connections of depth 100, one run | 1.21 | 0.81 |
 | The mix's `GET`: p50; p99, ms | 8; 16 to 18 | 14 to 17; 27 to 36 |
 
-The last row includes the nodes' own wait with unhurried reads, which came at the same time. **The goal of 0.8 is missed.**
+The last row includes the nodes' own wait with unhurried reads, which came at the same time.
+Stalls keep a gateway on all four threads, and it then gains less. At a load of 100 and 396,000 writes a second, one run
+each took 1.60 µs before and 1.30 after, with every key read back. **The goal of 0.8 is missed.**
 
 ## What is left
 
