@@ -32,6 +32,7 @@ These are the [journal](../README.md)'s pages on the cost of requests, overload,
 | [What is left in the cost of reads](../read-costs.md) | decision | current |
 | [The read path](../read-path.md) | decision | current |
 | [Reads across shards](../reads-across-shards.md) | decision | current |
+| [Reads ride on the packets of the log](../reads-ride-along.md) | decision | current |
 | [What a write costs on its owner, and what was tried](../request-path-cost.md) | decision | current |
 | [What grew with the cluster](../scaling.md) | decision | current |
 | [Reads in stages](../staged-reads.md) | decision | current |
@@ -39,6 +40,7 @@ These are the [journal](../README.md)'s pages on the cost of requests, overload,
 | [What the top costs on the rollout mix](../top-cost.md) | decision | current |
 | [What a wide cluster pays for its beats](../wide-clusters.md) | decision | current |
 | [What is left in the cost and the tail of a write](../write-costs.md) | decision | current |
+| [The floor under a write's p99, and what a record costs](../write-latency-floor.md) | decision | current |
 | [The write path: batching, and what the profiles showed](../write-path.md) | decision | current |
 | [What the fixes of 0.3.0 cost](../cost-of-the-fixes.md) | figures | of its time |
 | [Benchmarks](../details/benchmarks.md) | figures | as of 016d6a7b |

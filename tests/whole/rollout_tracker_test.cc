@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <regex>
-
 #include "whole/harness/gateway_script.h"
 
 namespace tercet::whole::rollout_tracker_test {
@@ -53,9 +51,10 @@ class RolloutTracker : public GatewayScript, public testing::WithParamInterface<
   }
 
   static int Sum(const std::string& groups) {
-    const std::regex count(" :([0-9]+)");
     int sum = 0;
-    for (std::sregex_iterator at(groups.begin(), groups.end(), count), end; at != end; ++at) sum += std::stoi((*at)[1]);
+    for (size_t at = groups.find(" :"); at != std::string::npos; at = groups.find(" :", at + 1)) {
+      sum += std::stoi(groups.substr(at + 2));
+    }
     return sum;
   }
 
