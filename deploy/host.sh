@@ -21,6 +21,7 @@
 #   --secrets DIR       holds the files secret and password
 #   --data DIR          gets a folder for each process
 #   --logs DIR
+#   --wal DIR           gets a folder for each node's log of writes (default: its data folder)
 #   --port PORT         a gateway takes it, nodes take ports from here up, and the control plane the three below
 #                       (default: 6380)
 #   --memory PERCENT    the share of this host's memory, or of its control group's, that its nodes divide among them.
@@ -36,7 +37,7 @@ fail() {
 
 declare -A option=([port]=6380 [memory]=50)
 while [[ ${1-} == --* ]]; do
-  [[ $1 =~ ^--(address|control|bin|secrets|data|logs|port|memory)$ && $# -ge 2 ]] || fail "$1 is no option with a value; see the top of $0"
+  [[ $1 =~ ^--(address|control|bin|secrets|data|logs|wal|port|memory)$ && $# -ge 2 ]] || fail "$1 is no option with a value; see the top of $0"
   option[${1#--}]=$2
   shift 2
 done
@@ -123,7 +124,9 @@ case ${1-} in
     [[ ${2-} =~ ^[1-9][0-9]*$ ]] || fail "say how many $1 nodes to start"
     memory=$(($(host_mib) * option[memory] / 100 / $2))MiB
     for ((i = 0; i < $2; i++)); do
-      start "$1-$i" "$bin/tercet" node --role "$1" --name "$1-$address-$i" --machine "$address" --data data \
+      wal=()
+      [[ -z ${option[wal]-} ]] || wal=(--wal-dir "$(realpath -m "${option[wal]}")/$1-$i")
+      start "$1-$i" "$bin/tercet" node --role "$1" --name "$1-$address-$i" --machine "$address" --data data "${wal[@]}" \
         --listen "$address:$((port + i))" --memory "$memory" --password-file "$secrets/password" "${cluster[@]}" "${@:3}"
     done
     check_started
