@@ -7,7 +7,7 @@
 #   host.sh OPTION... load NAME I/N [FLAG...]      runs one part of `tercet bench` to its end, into LOGS/NAME.json
 #   host.sh OPTION... tercet COMMAND [FLAG...]     runs create, status, remove or salvage against the cluster
 #   host.sh OPTION... watch                        records what this host's servers use, into LOGS/usage.jsonl
-#   host.sh OPTION... watch-status                 records the cluster's status, into LOGS/status.jsonl
+#   host.sh OPTION... watch-status [FLAG...]       records the cluster's status, into LOGS/status.jsonl
 #   host.sh OPTION... watch-baseline NODES         times lone writes through this host's gateway, and bare round trips
 #                                                  to NODES, into LOGS/baseline.jsonl
 #   host.sh OPTION... list                         prints the folders and logs that processes have left on this host
@@ -147,7 +147,8 @@ case ${1-} in
     check_started
     ;;
   watch-status)
-    start watch-status python3 "$scripts/status_log.py" "$logs/status.jsonl" "$bin/tercet" status --json "${cluster[@]}"
+    start watch-status python3 "$scripts/status_log.py" "$logs/status.jsonl" \
+      "$bin/tercet" status --json "${cluster[@]}" "${@:2}"
     check_started
     ;;
   watch-baseline)

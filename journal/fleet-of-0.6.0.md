@@ -162,3 +162,9 @@ A write is at six times the limit in both latency and CPU, where the aim is twic
    single machine, where a write costs 6.3 µs. There were also 63 holders against three, since their disks are small.
 3. **A lone write takes 40 ms where the links allow 15.** We have not divided the rest among its hops.
 4. **The wave of merges,** which thresholds that differ a little between shards should spread.
+
+## The question for run 3
+
+Run 2 lacked TLS, added nodes and a power cut. Since then reads [share the stream's packets](wide-clusters.md), weak
+machines are judged whole, and merges are spread over time. Does the brief's run now pass in full, and what have those
+changes gained at this width?
