@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "log/epoch/may_open.h"
+
 namespace tercet::succession_test {
 namespace {
 
@@ -59,6 +61,40 @@ TEST_F(Succession, RestartedMembersCountOnlyOnceAllHaveAnsweredAndVouch) {
   EXPECT_FALSE(IsFenced(sealed));
   Answer("a", 5);
   EXPECT_FALSE(IsFenced(sealed));
+}
+
+TEST_F(Succession, TheVerdictNamesWhatKeepsAShardShut) {
+  using Obstacle = OpeningVerdict::Obstacle;
+  SealedEpochs epochs;
+  Proposal proposal{.next = next};
+  const WatermarkCheck marks;
+  OpeningFacts facts{.epochs = epochs, .proposal = proposal, .marks = marks};
+  const auto obstacle = [&] {
+    epochs[sealed.placement.epoch] = sealed;
+    const OpeningVerdict verdict = MayOpen(facts);
+    EXPECT_EQ(verdict.opening.has_value(), verdict.obstacle == Obstacle::kNone);
+    return verdict.obstacle;
+  };
+  Answer("a", 5).same_process = false;
+  Answer("b", 5).same_process = false;
+  EXPECT_EQ(obstacle(), Obstacle::kSilentParties);
+  EXPECT_EQ(MayOpen(facts).nodes, std::vector{NodeIdOf("c")});
+  EXPECT_EQ(MayOpen(facts).needs, Waiver::kSilence);
+  proposal.waiver = Waiver::kSilence;
+  EXPECT_EQ(obstacle(), Obstacle::kNone);
+  facts.silent_but_up = {NodeIdOf("c")};
+  EXPECT_EQ(obstacle(), Obstacle::kSilentParties);
+
+  proposal.waiver = Waiver::kNone;
+  facts.silent_but_up = {};
+  sealed.replies[NodeIdOf("c")] = {};
+  EXPECT_EQ(obstacle(), Obstacle::kLostDisk);
+  Answer("c", 5).same_process = false;
+  EXPECT_EQ(obstacle(), Obstacle::kNone);
+  facts.bystanders = {NodeIdOf("merger")};
+  EXPECT_EQ(obstacle(), Obstacle::kSilentBystanders);
+  facts.reached = {sealed.placement.epoch, 9};
+  EXPECT_EQ(obstacle(), Obstacle::kOldImages);
 }
 
 TEST_F(Succession, AProposalOfTwoIsAbandonedOnOneMembersWordThatItLacksTheOpenRecord) {

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <ranges>
+#include <algorithm>
 
 #include "log/epoch/watermark_gossip.h"
 
@@ -74,14 +74,6 @@ void Candidate::Learn(const Placement& placement, bool activated) {
   SealedEpoch& sealed = epochs_.try_emplace(placement.epoch, SealedEpoch{placement}).first->second;
   sealed.activated |= activated;
   sealed.assurance = proposal_.assurance;
-}
-
-std::map<Epoch, SealedEpoch>::const_iterator Candidate::parent() const {
-  auto latest = epochs_.end();
-  for (auto it = epochs_.begin(); it != epochs_.end(); ++it) {
-    if (it->second.activated) latest = it;
-  }
-  return latest;
 }
 
 void Candidate::Tick() {
@@ -241,91 +233,39 @@ void Candidate::Decide() {
     context_.runtime.Count("log.outbid");
     return hooks_.on_outbid();
   }
-  const auto from = parent();
-  std::optional<Opening> opening;
-  if (salvages()) {
-    opening = DecideSalvage();
-  } else if (from == epochs_.end()) {
-    if (commit_probe_.reached() == CommitPoint{}) opening = Begin(proposal_.next);
-  } else if (!AwaitsBystanders() && Fenced() && !AwaitsUsefulAnswer(from->second) &&
-             context_.runtime.Now() >= not_before_) {
-    opening = Successor(proposal_.waiver);
-  }
+  if (!salvages()) AskBystanders();
+  std::optional<Opening> opening = salvages() ? DecideSalvage() : MayOpen(Facts()).opening;
   if (!opening) return;
-  if (!salvages() && from != epochs_.end()) {
-    TERCET_CHECK(proposal_.waiver != Waiver::kNone || Fences(from->second));
-    TERCET_CHECK(!FallsShort(from->second, *opening, commit_probe_.reached()));
+  if (const auto from = parent(); !salvages() && from != epochs_.end()) {
+    if (AwaitsUsefulAnswer(from->second) || context_.runtime.Now() < not_before_) return;
   }
   opening->salvaged = salvages();
   decided_ = true;
   hooks_.on_decided(std::move(*opening));
 }
 
-SealedEpoch Candidate::SeenWith(Waiver waiver, const SealedEpoch& sealed) const {
-  return waiver == Waiver::kUnaided ? watermark_check_.Confirmed(sealed) : sealed;
-}
-
-std::optional<Opening> Candidate::Successor(Waiver waiver) const {
-  const auto from = parent();
-  if (from == epochs_.end()) return std::nullopt;
-  std::optional<Opening> opening = Continue(SeenWith(waiver, from->second), proposal_.next, waiver != Waiver::kNone);
-  if (opening && FallsShort(from->second, *opening, commit_probe_.reached())) return std::nullopt;
-  return opening;
-}
-
-// The epochs whose answers are enough only if the disks are true, which their holders may contradict.
-std::vector<const Placement*> Candidate::InDoubt() const {
-  std::vector<const Placement*> doubted;
-  for (const SealedEpoch& sealed : std::ranges::subrange(parent(), epochs_.cend()) | std::views::values) {
-    const bool certain = sealed.activated ? IsBeyondDoubt(sealed) : IsFenced(sealed);
-    if (!certain && (IsFencedIfDisksAreTrue(sealed) || IsUnopenedIfDisksAreTrue(sealed)))
-      doubted.push_back(&sealed.placement);
-  }
-  return doubted;
-}
-
-std::vector<NodeId> Candidate::AwaitedBystanders() const {
-  std::vector<NodeId> holders;
-  for (const Placement* placement : InDoubt()) {
+OpeningFacts Candidate::Facts() const {
+  OpeningFacts facts{.epochs = epochs_,
+                     .proposal = proposal_,
+                     .marks = watermark_check_,
+                     .reached = commit_probe_.reached(),
+                     .trusts_disks = TrustsDisks(context_.map.settings),
+                     .silent_but_up = SilentButUp()};
+  for (const Placement* placement : EpochsInDoubt(epochs_)) {
     for (const NodeId holder : commit_probe_.Awaited(*placement)) {
-      if (!Contains(holders, holder)) holders.push_back(holder);
+      if (!Contains(facts.bystanders, holder)) facts.bystanders.push_back(holder);
+      facts.bystander_in_reach |= !context_.peers.Suspected(holder);
     }
   }
-  return holders;
+  return facts;
 }
 
-// An operator's word gives up a holder that is out of reach, and not one that is slow.
-bool Candidate::AwaitsBystanders() {
-  bool awaits = false;
-  for (const Placement* placement : InDoubt()) {
-    for (const NodeId holder : commit_probe_.Awaited(*placement)) {
-      commit_probe_.Ask(holder, *placement);
-      awaits |= proposal_.waiver != Waiver::kSilence || !context_.peers.Suspected(holder);
-    }
+void Candidate::AskBystanders() {
+  for (const Placement* placement : EpochsInDoubt(epochs_)) {
+    for (const NodeId holder : commit_probe_.Awaited(*placement)) commit_probe_.Ask(holder, *placement);
   }
-  return awaits;
 }
 
-// Marks may forbid an opening. They permit none, since the last writes may have left no mark.
-bool Candidate::Fences(const SealedEpoch& sealed) const {
-  return IsFenced(sealed) || (TrustsDisks(context_.map.settings) && watermark_check_.SinglesOutOneImage(sealed));
-}
-
-bool Candidate::Fenced() const {
-  if (proposal_.waiver != Waiver::kNone && OnlySilenceIsInTheWay(proposal_.waiver) && SilentButUp().empty())
-    return true;
-  return std::all_of(parent(), epochs_.cend(), [this](const auto& entry) { return Fences(entry.second); });
-}
-
-bool Candidate::OnlySilenceIsInTheWay(Waiver waiver) const {
-  const auto would_be_fenced = [&](const auto& entry) {
-    const SealedEpoch seen = SeenWith(waiver, entry.second);
-    return IsFenced(entry.second) || IsFencedIfDisksAreTrue(seen) || IsUnopenedIfDisksAreTrue(seen);
-  };
-  return std::all_of(parent(), epochs_.cend(), would_be_fenced) && Successor();
-}
-
-// An operator gives up what is gone, not what is slow.
 std::vector<NodeId> Candidate::SilentButUp() const {
   std::vector<NodeId> nodes;
   for (auto it = parent(); it != epochs_.end(); ++it) {
@@ -399,7 +339,11 @@ std::string Candidate::NamesOf(const std::vector<NodeId>& nodes) const {
 
 void Candidate::Describe(ShardReport& report) const {
   if (decided_ || context_.runtime.Now() - began_ < kStuckAfter) return;
-  DescribeLog(report);
+  const OpeningVerdict verdict = MayOpen(Facts());
+  if (verdict.opening) return;
+  report.needs = verdict.needs;
+  report.needs_no_operator = verdict.needs_no_operator;
+  report.waiting_for = WordsFor(verdict);
   if (!watermark_check_.contradicted().empty()) {
     report.waiting_for +=
         fmt::format(". Peers know that {} had synced more of the log than is there now, as on old images",
@@ -432,39 +376,34 @@ std::string Candidate::AnswersOf(const std::vector<NodeId>& nodes) const {
       health_faults.empty() ? "the link" : "that");
 }
 
-void Candidate::DescribeLog(ShardReport& report) const {
-  const auto unfenced =
-      std::find_if(parent(), epochs_.cend(), [this](const auto& entry) { return !Fences(entry.second); });
-  const bool fenced = unfenced == epochs_.end();
-  if (!fenced && OnlySilenceIsInTheWay(Waiver::kSilence)) {
-    report.needs = Waiver::kSilence;
-    report.needs_no_operator =
-        OnlySilenceIsInTheWay(Waiver::kUnaided) && SilentButUp().empty() && AwaitedBystanders().empty();
+std::string Candidate::WordsFor(const OpeningVerdict& verdict) const {
+  const std::string names = NamesOf(verdict.nodes);
+  switch (verdict.obstacle) {
+    using enum OpeningVerdict::Obstacle;
+    case kSilentParties:
+      return verdict.needs == Waiver::kSilence
+                 ? fmt::format("{} to come back. If it is gone for good, {}", names, kPlainSalvage)
+                 : fmt::format("{} to come back, as the latest writes may be known only there", names);
+    case kLostDisk:
+      return fmt::format(
+          "a member's lost disk ({}), since another has restarted and can't prove that it kept all that the two "
+          "shared. "
+          "If the disk is gone for good, {}",
+          names, kPlainSalvage);
+    case kSilentBystanders:
+      return fmt::format(
+          "{} to answer, as it may know of later writes than the restarted members have. If it stays out of reach, {}",
+          names, kPlainSalvage);
+    case kOldImages:
+      return "a disk with the end of its log: it is known to have committed more than its members now have, as if they "
+             "ran on old images";
+    case kLostLog:
+      return "a disk with the end of its log: too many of its members have lost theirs" +
+             (names.empty() ? "" : " (" + names + ")");
+    case kNone:
+      break;
   }
-  const bool harmless = report.needs == Waiver::kSilence;
-  const std::string lost = fenced ? "" : NamesOf(MembersWithLostDisks(unfenced->second));
-  if (!fenced && !Silent(unfenced->second).empty()) {
-    report.waiting_for = fmt::format("{} to come back{}", NamesOf(Silent(unfenced->second)),
-                                     harmless ? fmt::format(". If it is gone for good, {}", kPlainSalvage)
-                                              : ", as the latest writes may be known only there");
-  } else if (harmless) {
-    report.waiting_for = fmt::format(
-        "a member's lost disk ({}), since another has restarted and can't prove that it kept all that the two shared. "
-        "If the disk is gone for good, {}",
-        lost, kPlainSalvage);
-  } else if (fenced && !AwaitedBystanders().empty() && Successor()) {
-    report.needs = Waiver::kSilence;
-    report.waiting_for = fmt::format(
-        "{} to answer, as it may know of later writes than the restarted members have. If it stays out of reach, {}",
-        NamesOf(AwaitedBystanders()), kPlainSalvage);
-  } else if (parent() != epochs_.end() && Continue(parent()->second, proposal_.next) && !Successor()) {
-    report.waiting_for =
-        "a disk with the end of its log: it is known to have committed more than its members now have, as if they ran "
-        "on old images";
-  } else {
-    report.waiting_for = "a disk with the end of its log: too many of its members have lost theirs" +
-                         (lost.empty() ? "" : " (" + lost + ")");
-  }
+  return "";
 }
 
 }  // namespace tercet

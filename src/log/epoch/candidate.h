@@ -5,6 +5,7 @@
 
 #include "cluster/report.h"
 #include "log/epoch/commit_probe.h"
+#include "log/epoch/may_open.h"
 #include "log/epoch/watermark_check.h"
 #include "log/protocol/succession.h"
 #include "log/replication/context.h"
@@ -42,8 +43,7 @@ class Candidate {
   uint64_t outbid_by() const { return outbid_by_; }
   // Says what it waits for, once it has been stuck for a while.
   void Describe(ShardReport& report) const;
-  // What the replies so far would give with that waiver, if they fence the parent.
-  std::optional<Opening> Successor(Waiver waiver = Waiver::kNone) const;
+  std::optional<Opening> Successor(Waiver waiver) const { return OpeningWith(Facts(), waiver); }
   // See IsCertainToBeFound.
   bool CertainToBeFound() const;
 
@@ -62,24 +62,19 @@ class Candidate {
   void TellOfAbandoned();
   void Decide();
   bool salvages() const { return proposal_.waiver == Waiver::kLoss; }
-  SealedEpoch SeenWith(Waiver waiver, const SealedEpoch& sealed) const;
-  std::vector<const Placement*> InDoubt() const;
-  std::vector<NodeId> AwaitedBystanders() const;
-  bool AwaitsBystanders();
-  bool Fences(const SealedEpoch& sealed) const;
-  bool Fenced() const;
-  bool OnlySilenceIsInTheWay(Waiver waiver) const;
+  OpeningFacts Facts() const;
+  void AskBystanders();
   std::vector<NodeId> SilentButUp() const;
   const SealedEpoch& LatestWithLog() const;
   std::vector<NodeId> UnheardLogs() const;
   std::optional<Opening> DecideSalvage();
   bool AwaitsUsefulAnswer(const SealedEpoch& parent) const;
-  void DescribeLog(ShardReport& report) const;
+  std::string WordsFor(const OpeningVerdict& verdict) const;
   std::string WhatSalvageAwaits() const;
   std::string AnswersOf(const std::vector<NodeId>& nodes) const;
   std::string NamesOf(const std::vector<NodeId>& nodes) const;
   // The latest activated epoch, and all that follow it.
-  std::map<Epoch, SealedEpoch>::const_iterator parent() const;
+  SealedEpochs::const_iterator parent() const { return ParentIn(epochs_); }
 
   LogContext& context_;
   const ShardId shard_;
@@ -87,7 +82,7 @@ class Candidate {
   Hooks hooks_;
   Instant began_;  // To seal.
   Instant not_before_;
-  std::map<Epoch, SealedEpoch> epochs_;
+  SealedEpochs epochs_;
   std::set<Epoch> abandoned_;
   std::map<NodeId, std::vector<Epoch>> remembered_;  // The proposals that each node last listed.
   std::map<std::pair<Epoch, NodeId>, Instant> ask_at_;
