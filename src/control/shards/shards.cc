@@ -497,7 +497,9 @@ void Shards::Charge(ShardId id, const Placement& next, Priority priority) {
   if (priority != Priority::kNow) {
     const Placement& active = *shard.record.active;
     const auto follows = [&active](const Process& process) { return active.HasFollower(process); };
-    change.from = active.owner().node;
+    // Turns spare a node's clients. Those of a relieved owner are best served by leaving, so only the heirs set the
+    // pace.
+    change.from = model_.Of(active.owner().node).quick() ? active.owner().node : change.to;
     change.log_bytes = runtime_.Chaos("control.long_turn") ? kGiB : shard.serving()->debt_bytes;
     change.moves_log = next.owner() != active.owner() || !std::ranges::all_of(next.members, follows) ||
                        !std::ranges::all_of(next.backups, follows);
