@@ -18,6 +18,7 @@ Each page says what was tried, or that nothing was. The [README](../../docs/know
 | K37 | [A restore can't go on once its second has expired](K37-a-restore-outlasted-its-second.md) |
 | FW1, FW2 | [Frameworks that hide a refusal](FW1-FW2-frameworks-that-hide-a-refusal.md) |
 | RK1, RK2 | [Later writes that a rollback can't see](RK1-RK2-later-writes-that-a-rollback-cannot-see.md) |
+| TF2 | [Two histories in two chains go unnoticed](TF2-two-histories-in-two-chains.md) |
 | V10 | [A frozen node is found late](V9-V10-the-price-of-calm-under-overload.md) |
 | XC1 | [Quick hand-offs outran a backup](XC1-quick-hand-offs-outran-a-backup.md) |
 
@@ -82,6 +83,7 @@ The case that first showed each of these no longer does, or only a part of it. I
 | GJ1 | [A nameless client that reads its replies and resets is fenced](GJ1-a-nameless-client-that-resets-is-fenced.md) |
 | PR1 to PR5, FN1, FN2 | [The sender's fence refused innocent writes](PR1-PR5-the-fence-refused-innocent-writes.md) |
 | ST2 to ST7 | [What the fixes of time left, and what they cost](ST2-ST7-what-the-fixes-of-time-left.md) |
+| TF1 | [The feed could miss changes in silence](TF1-silent-misses-of-the-feed.md) |
 | ZA4 | [A step back that begins no era can mix a second, or end the archive's seconds](ZA4-steps-that-begin-no-era.md) |
 
 ## With no page of their own
