@@ -46,6 +46,7 @@ These are the [journal](../README.md)'s pages on failure detection, placement, s
 | [Spreading the copies of a lost holder](../spread.md) | decision | current |
 | [Eight standbys for each owner](../standbys.md) | decision | current |
 | [The machine is what is weak, and stolen time says so](../stolen-time.md) | decision | current |
+| [What faults and moves cost clients, against the targets](../tails-measured.md) | decision | current |
 | [A new leader among 4,000 nodes](../takeover.md) | decision | current |
 | [Weak machines, and overloads that pass for faults](../weak-machines.md) | decision | current |
 | [Status names why it is not healthy](../why-not-healthy.md) | decision | current |
