@@ -158,3 +158,13 @@ An import prints its counts when it fails too, and succeeds only with no row ope
 
 `test_nodes_fit_their_budgets_to_the_limit` once saw a peak of 259 MiB. Run side by side at a load of 100 to 140, this release peaked at 228, 250, 254, 184 and 244 MiB, and 0.5.0 at 236, 248, 249, 259 and 265.
 Both had about 82 MiB before the values of 15 MiB. So the excess is not new. Its cause is not known, and it is not fixed.
+
+## Three scripts that a redraw failed
+
+[end-versions-2-and-3.patch](patches/end-versions-2-and-3.patch) starts new nodes at format version 4, and so redraws every script. It has its own page inside it. It was set aside because the first two of these then fail.
+
+| Test | Failures in 16 shifts, without and with the patch | Cause |
+|---|---|---|
+| `NoisyLinks.LookupsGoRoundANoisyHolder` | 12 and 15 | The median is 21 or 24 ms. We infer that it is the [owner that has asked only one holder](noisy-links.md) |
+| `Seeds/RaggedStop.EveryShardServesWithoutOneWriteNode/9` | 0 and 0, but it fails with no shift | One shard waits for the absent node. It looks like the case above |
+| `UnheardRefusal.NoWriteIsAcceptedBehindItInTheSameTurn` | 10 and 12 | The node hangs up before it has answered every write. The patch lets the test allow that, and read the key to see that none ran. It then passes all 16 |
