@@ -84,6 +84,30 @@ The eight lists first had neighbouring cells, which made long runs in the table 
 now scattered, and that was not profiled again. A list of keys in place of entries would spare the walk, but two keys with
 one hash would hide each other.
 
+## A trial
+
+It found no wrong answer, and two faults.
+
+- **The member was not first.** The controller listed it first, but a map's step named the readers in the order of the backups. So in
+  a new cluster with two backups, one got every unhurried read, and half of those needed an echo. Steps now keep the order.
+  The figures above are from before that.
+- **A user with a `scan-rate` got 250 scans a second from a backup,** whatever the rate. Four of its scans run at once, and each spent
+  its turn waiting for the slow beat. In the simulator, 400 ms of scans took 1.6 s. Such scans now begin at once.
+
+Only 2 of 120 seeds with gateways had an unhurried read, and none a late echo. Three Chaos sites now lead there, and
+`tercet_sim --force` turns them on together. 400 seeds then passed, with a million such reads and 356,000 late echoes. Without the
+rule that a connection's reads keep their order, one seed in 60 failed. None failed when an echo's stamp was ignored, so that rests on
+`staged_read_test.cc`. Two runs of real processes under kills and freezes, one half 0.5.0, passed `tercet check` and the bench's checks.
+
+| Local trial beside 100,000 writes a second, twice each: reads a second on owners | Before | After |
+|---|---|---|
+| One caller that waits for each reply | 518, 451 | 986, 918 |
+| Eight such callers on one connection | 944, 983 | 667, 689 |
+| The eight, just after the stream | 4,662, 4,787 | 4,777, 4,825 |
+
+The gateway can't tell eight callers who wait from one who does not, so they pay the price too. And nothing evens out which backups are
+members. After a backup has restarted, the other keeps all those places, and so gets all unhurried reads.
+
 ## What is left
 
 The read targets are missed, and no one function has over 6% of a role. These are µs of all servers, before the changes, on 256 shards.

@@ -27,7 +27,7 @@ eleven, for each scan.
 - **An owner reads its first 128 KiB at once,** while its reply and the check travel.
 
 `models/cut.pml` has the witness in its part of two scans, with no error in 82 million states. `NO_WAIT_FOR_WITNESS` gives a
-counterexample. The part with heirs does not have it. Older nodes ignore the new fields, so no gate is needed.
+counterexample. The parts with heirs have it too, with no error in 56 and 44 million states. Older nodes ignore the new fields, so no gate is needed.
 
 A witness that has changed or is silent costs the attempt. So both short cuts are used only once no epoch has changed, and no
 attempt has failed, for a second. In the simulator, with 6 ms between nodes and as long for the rows, a scan takes under 15 ms.
@@ -42,6 +42,16 @@ It was not timed on real machines.
 - We first offered the cut in every scan. Wide ones always decline it, so it is offered only after a scan of few tags.
 - The owner could keep its cut open, so that a failed witness costs only a confirmation. But an open cut looks at every
   write, and closing it would take another message.
+
+## A trial
+
+No wrong answer was found. Random seeds reach both short cuts: 116 of 120 did. But they don't test the witnesses. With no witness asked,
+with its stamp ignored, or with the owner's second look at its witnesses taken out, 150 seeds of `depose` still passed each time. An
+owner that is cut off soon suspects its members, and then names none. So `WokenOwner` in `tests/whole/scan_test.cc` freezes the only owner,
+replaces it, and scans as it wakes. It gets the old row without either of the first two guards. The third has only its unit test.
+
+On real processes, 3,600 replies to `SCAN`, `DBSIZE` and `PREFIX` matched a model, on owners and backups, with expiries, deletions and
+long keys. Half came from a cluster that was half 0.5.0.
 
 ## The lull came too late
 

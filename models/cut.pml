@@ -268,7 +268,7 @@ proctype ScanWithHeir(bool onBackups) {
   byte me = 0;
   byte value[SHARDS];
   bool pinned[SHARDS], located[SHARDS];
-  bool heirIsAsked, heirCounts, noted, servedBefore, vouched;
+  bool heirIsAsked, heirCounts, noted, servedBefore, vouched, witnessed;
   byte heirsValue;
   atomic {
     running[0] = true;
@@ -291,6 +291,8 @@ end:
        if :: heirServes -> heirCounts = true; heirsValue = atHeir :: skip fi
      }
   :: d_step { HEIR_IS_CUT && !heirCounts && MAY_LIFT(0) -> CUT(0, 0) = lifted }
+  :: d_step { HEIR_IS_CUT && !heirCounts && MAY_WITNESS(0) && STANDS(0) && !witnessed -> witnessed = true }
+  :: d_step { HEIR_IS_CUT && !heirCounts && MAY_LIFT(0) && witnessed && !shard[0].sealed -> CUT(0, 0) = confirmed }
   :: d_step { HEIR_IS_CUT && MAY_LIFT(1) -> CUT(0, 1) = lifted }
   :: d_step { ALL_PINNED && (heirCut == firm || heirCut == soft) -> heirCut = lifted }
   :: d_step { confirm(0) }

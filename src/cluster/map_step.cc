@@ -48,8 +48,10 @@ class StepWriter {
     MapStep::Shard shard{.id = id, .awaits_merger = entry.awaits_merger};
     if (entry.active) {
       shard.active = Index(*entry.active);
-      for (uint32_t i = 0; i < entry.active->backups.size(); ++i) {
-        if (Contains(entry.readers, entry.active->backups[i].node)) shard.readers.push_back(i);
+      const std::vector<Process>& backups = entry.active->backups;
+      for (const NodeId reader : entry.readers) {
+        const auto at = std::ranges::find(backups, reader, &Process::node);
+        if (at != backups.end()) shard.readers.push_back(static_cast<uint32_t>(at - backups.begin()));
       }
     }
     if (entry.proposal) {

@@ -54,6 +54,14 @@ TEST(MapStep, DeltaAndWholeMapAgree) {
   }
 }
 
+TEST(MapStep, ReadersKeepTheirOrder) {
+  ClusterMap map = MapOf(8, 16);
+  map.shards[0].readers = {ProcessOf(3).node, ProcessOf(2).node};
+  ClusterMap copy;
+  Send(MakeWholeStep(map, {1, 1}), copy);
+  EXPECT_EQ(copy.shards[0].readers, map.shards[0].readers);
+}
+
 TEST(MapStep, LargestMapIsCompact) {
   const ClusterMap map = MapOf(4000, 4096);
   EXPECT_LT(Encode(MakeWholeStep(map, {1, 1})).size(), 450'000);

@@ -35,6 +35,20 @@ TEST_P(DeposedOwnerRun, GivesNoOldAnswer) {
 
 INSTANTIATE_TEST_SUITE_P(Seed, DeposedOwnerRun, testing::Range<uint64_t>(61, 77), testing::PrintToStringParamName());
 
+// The load is too light to be a stream, so its reads would hardly ever wait for a beat.
+class UnhurriedRun : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(UnhurriedRun, GivesNoOldAnswer) {
+  const RunResult result =
+      RunWithFaults(GetParam(), {.faults = std::vector<std::string>{"depose", "pause"},
+                                 .through_gateways = true,
+                                 .forced = {"gateway.unhurried", "read.await_flush", "log.late_echo"}});
+  EXPECT_EQ(result.failure, "") << result.details;
+  EXPECT_TRUE(result.counters.contains("log.echo_waited"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, UnhurriedRun, testing::Range<uint64_t>(77, 85), testing::PrintToStringParamName());
+
 TEST(Harness, ALoadWithNoAcknowledgedWriteProvesNothing) {
   Cluster cluster(1);
   ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));

@@ -105,5 +105,42 @@ TEST_F(Scans, ASnapshotOutlivesItsEpochIfTheOwnerStays) {
   EXPECT_EQ(world.counter("scan.retried"), 0);
 }
 
+// An owner that wakes has heard of no change and suspects nobody, so it names witnesses. Only they can give it away.
+class WokenOwner : public Script, public testing::WithParamInterface<bool> {
+ protected:
+  WokenOwner() : Script(AllInTheTop()) {}
+
+  static Shape AllInTheTop() {
+    Shape shape{.shards = 1, .writes = 2, .merges = 1, .backups = 2};
+    shape.settings.hand_off_after = 1min;
+    return shape;
+  }
+};
+
+TEST_P(WokenOwner, GivesNoOldRows) {
+  const std::vector<std::string> members = Names(cluster.PlacementOf("{k}").members);
+  const std::string& owner = members[0];
+  Put("{k}", "old");
+  for (int i = 0; i < 3; ++i, world.RunFor(1s)) ASSERT_EQ(client.Run(Prefix("{"), owner).found, Values{"old"});
+  EXPECT_GT(world.counter("scan.witnessed"), 0);
+
+  cluster.host(owner).Pause(true);
+  CutFromCluster(owner);
+  ASSERT_TRUE(world.RunUntil([&] { return cluster.NameOf(cluster.PlacementOf("{k}").owner()) != owner; }, 5s));
+  Client writer(cluster);
+  ASSERT_EQ(writer.Insist(Set("{k}", "new"), 5s, members[1]).error, "");
+  const auto scan = Begin(client, Prefix("{"), owner);
+  world.RunFor(5ms);
+  for (size_t i = 1; i < members.size() && GetParam(); ++i) world.Heal(cluster.host(owner), cluster.host(members[i]));
+  cluster.host(owner).Pause(false);
+  world.RunFor(300ms);
+  EXPECT_EQ(world.counter("scan.witness_failed"), 1);
+  world.HealAll();
+  world.RunFor(4s);
+  EXPECT_EQ(scan->value().found, Values{"new"});
+}
+
+INSTANTIATE_TEST_SUITE_P(ReachesItsWitness, WokenOwner, testing::Bool());
+
 }  // namespace
 }  // namespace tercet::whole::scan_test

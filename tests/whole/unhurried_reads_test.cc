@@ -63,6 +63,19 @@ TEST_F(ReadsBesideAStream, OnABackupTheyWaitForOneSlowBeatAndNeedNoEcho) {
   EXPECT_EQ(world.counter("gateway.read_left_to_owner"), 0U);
 }
 
+TEST_F(ReadsBesideAStream, TheyGoToTheBackupThatIsAMember) {
+  ASSERT_EQ(reader.Call({"READONLY"}), "OK");
+  for (ShardId shard = 0; shard < cluster.shape().shards; ++shard) {
+    const std::string key = cluster.TagIn(shard);
+    const Placement placement = cluster.PlacementOf(key);
+    const std::string member = NodeIdOf("backup-1") == placement.members.back().node ? "backup-1" : "backup-2";
+    const auto count = [&] { return Counters(cluster.CountersOf(member))["read.unhurried"]; };
+    const uint64_t before = count();
+    Stream(200ms, [&] { reader.Send({"GET", key}); });
+    EXPECT_GT(count() - before, 200U) << "shard " << shard;
+  }
+}
+
 TEST_F(ReadsBesideAStream, TheyDoNotWaitForDisksThatHang) {
   ReadAlong(200ms);
   for (const std::string& name : cluster.Nodes()) cluster.host(name).drive().faults().hung = true;

@@ -55,6 +55,18 @@ TEST_F(Keyrings, WaitingScansAreJudgedAgainWhenRightsNarrow) {
   }
 }
 
+// Only a few of a user's scans run at once, so they must not spend their turns waiting for a beat.
+TEST_F(Keyrings, UnhurriedScansKeepUpWithAnAmpleRate) {
+  constexpr int kScans = 400;
+  ASSERT_EQ(app.Call({"SET", "{t}a", "v"}), "OK");
+  Spread(users, "user app on >old ~* +@all scan-rate=20MB backups-only");
+  world.ForceChaos("gateway.unhurried", true);
+  for (int i = 0; i < kScans; ++i, world.RunFor(1ms)) app.Send({"PREFIX", "{t}"});
+  const Instant sent = world.Now();
+  for (int i = 0; i < kScans; ++i) ASSERT_EQ(app.Next(), "[{t}a, v]");
+  EXPECT_LT(world.Now() - sent, 50ms);
+}
+
 TEST_F(Keyrings, ScansThatWaitForTheirRateSeeNothingOfAResize) {
   Spread(users, "user app on >old ~* +@all scan-rate=10kB");
   std::deque<PlainClient> readers;

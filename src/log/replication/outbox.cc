@@ -83,7 +83,8 @@ bool Outbox::AskForEcho(NodeId of, uint64_t question, bool can_wait) {
   Queue& queue = To(of);
   const bool follows_stream = queue.pace_ == SyncPace::kStream || runtime_.Now() - queue.streamed_at_ < kSameTurn;
   LogFrame& frame = queue.frame_;
-  frame.echo_can_wait = can_wait && follows_stream && (frame.question == 0 || frame.echo_can_wait);
+  frame.echo_can_wait =
+      can_wait && (follows_stream || runtime_.Chaos("log.late_echo")) && (frame.question == 0 || frame.echo_can_wait);
   frame.question = question;
   Note(queue, Priority::kNow);
   return frame.echo_can_wait;

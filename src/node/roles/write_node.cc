@@ -200,7 +200,9 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
   }
 
  private:
-  bool WaitsForFlush(const ReadMode& mode) const { return mode.unhurried && group_commit_.stream(); }
+  bool WaitsForFlush(const ReadMode& mode) const {
+    return mode.unhurried && (group_commit_.stream() || node_.runtime.Chaos("read.await_flush"));
+  }
 
   void Read(ShardId shard, Query query, AnswerCallback done) override {
     const ScanPace::Line line = ScanPace::LineOfBegun(query);

@@ -64,6 +64,7 @@ void ScanPace::Start(Scan scan) {
     done(answer);
   });
   if (!scan.shard) return backend_.Gather(std::move(scan.query), std::move(done));
+  scan.mode.unhurried = false;  // Waiting for a beat, so few at a time would fall far short of the rate.
   backend_.Read(*scan.shard, std::move(scan.query), scan.mode, std::move(done));
 }
 

@@ -141,6 +141,7 @@ RunResult RunWithFaults(uint64_t seed, const RunOptions& options) {
   const int lulls = std::erase(faults, "lulls") != 0 ? kLulls : 0;
   const bool reboot = std::erase(faults, "reboot") != 0 && !strike_at_creation;
   cluster.world().SetChaos(chaos);
+  for (const std::string& site : options.forced) cluster.world().ForceChaos(site, true);
   std::optional<Trouble> trouble;
   Duration least_deadline = probe::Connection::kPatience;  // Then a simulated client hangs up.
   if (const Result<> created = strike_at_creation ? Result<>() : AwaitCreation(cluster); !created) {

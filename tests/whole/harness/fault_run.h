@@ -14,6 +14,8 @@ struct RunOptions {
   Duration length = 8s;  // Of the time with faults.
   // Empty: for every third seed.
   std::optional<bool> through_gateways;
+  // Chaos sites that always fire, for paths that need several at once.
+  std::vector<std::string> forced;
 };
 
 struct RunResult {
