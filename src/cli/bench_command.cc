@@ -190,6 +190,10 @@ Result<bench::Probes> FindServers(BenchFlags& flags) {
   if (!way) return Fail(way.error());
   flags.options.seeds = way->connect;
   flags.options.through_gateway = way->gateway();
+  if (way->gateway() && flags.options.expected_backups > 0) {
+    return Fail(Code::kUsage,
+                "--expect-backups needs --through nodes, since a gateway chooses which node answers a read");
+  }
   if (dir.empty() && flags.cluster.controllers.empty()) return probes;
   return flags.cluster.Resolved().and_then(AdminSession::Open).map([&](AdminSession opened) {
     probes.debts = [session = std::make_shared<AdminSession>(std::move(opened))] {
@@ -279,7 +283,7 @@ Command BenchCommand() {
           {"--state", Text(options.state_path, "FILE"),
            "Save what each key holds. If FILE exists, go on from it, with its meters and mix and no preload."},
           {"--expect-backups", Count(options.expected_backups, 0, 64),
-           "Fail unless each key is read back from this many backups."},
+           "Fail unless each key is read back from this many backups. Needs --through nodes."},
           {"--verify-only", Switch(flags->verify_only), "Only read back what --state says."},
 
           {"--ops", SharesValue(options.shares), fmt::format("Shares of {}.", fmt::join(bench::kOpNames, ", "))},

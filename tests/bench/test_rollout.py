@@ -55,3 +55,9 @@ def test_parts_add_up(cluster, tmp_path):
     merged = json.loads(tercet("bench", "--json", f"--merge={tmp_path}/0.json,{tmp_path}/1.json").stdout)
     assert merged["total"]["write"]["done"] == sum(part["total"]["write"]["done"] for part in parts)
     assert merged["read_back"]["scan"]["keys"] == 400 * 50
+
+
+def test_backups_cannot_be_counted_through_a_gateway(tmp_path):
+    with Cluster(tmp_path / "cluster", shards=1, gateway=1) as cluster:
+        done = cluster.run("bench", "--meters=10", "--duration=1s", "--expect-backups=2", check=False, timeout=30)
+        assert done.returncode == 2 and "--through nodes" in done.stderr

@@ -148,6 +148,14 @@ TEST(MergePolicy, WithRoomToSpareALargeTableIsATenthOfAReclaimAndNoFileIsHuge) {
   for (const FileInfo& file : runs[0].Files()) EXPECT_LT(file.bytes, kGiB);
 }
 
+TEST(MergePolicy, NoRoomMakesASliceLargerThanTwelveGibibytes) {
+  std::vector runs{RunOf(3 * kGiB)};
+  for (uint64_t i = 0; i < 1000; ++i) runs[0].values.push_back({{{1, i}, 250 * kMiB}, 135 * kMiB});
+  const uint64_t most = MergeUntilSettled(runs);
+  EXPECT_GT(most, 11 * kGiB);
+  EXPECT_LE(most, 12 * kGiB);
+}
+
 TEST(MergePolicy, TheTableOfAShardOfSomeGigabytesIsATenthOfWhatAReclaimWrites) {
   std::vector runs{RunOf(70 * kMiB)};
   for (uint64_t i = 0; i < 1000; ++i) runs[0].values.push_back({{{1, i}, 7 * kMiB}, 4 * kMiB});
@@ -212,6 +220,23 @@ TEST(MergePolicy, OnlyNeighboursAreJoinedAndThoseThatWillLiveLongestFirst) {
       EXPECT_LE(*joined.rbegin() - *joined.begin(), kFiles / 16);
       EXPECT_GT(*joined.begin(), kFiles * 3 / 4);
     }
+  }
+}
+
+TEST(MergePolicy, FilesAreJoinedWhateverTheMergeNodesClockSays) {
+  constexpr UnixMs kNow = 1'800'000'000'000;
+  constexpr UnixMs kDay = 86'400'000;
+  std::vector runs{RunOf(100 * kMiB)};
+  for (uint64_t i = 0; i < 9000; ++i)
+    runs[0].values.push_back({{{1, i}, 1200 * kKiB}, 1200 * kKiB, kNow + kDay + 27'000 * i});
+  for (const UnixMs clock : {UnixMs{0}, kNow, kNow + 2 * kDay, kNow + 5 * kDay, kNow + 365 * kDay}) {
+    ShardShape shape = ShapeOf(runs);
+    shape.local_wall = clock;
+    const std::vector<MergePlan> plans = PlanMerges(shape);
+    ASSERT_EQ(plans.size(), 1U) << clock;
+    std::set<Cohort> outputs;
+    for (const FileId file : plans[0].reclaim) outputs.insert(plans[0].cohorts.at(file));
+    EXPECT_GT(plans[0].reclaim.size() - outputs.size(), 800U) << clock;
   }
 }
 

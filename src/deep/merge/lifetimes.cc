@@ -26,7 +26,8 @@ double DeathRate(const AgedFile& file) {
 bool AreNeighbours(const AgedFile& later, const AgedFile& file, double oldest_age, UnixMs now) {
   const UnixMs deadline = later.use.expires_by;
   if (deadline == 0) return file.use.expires_by == 0 && file.age - later.age <= kNeighbourShare * oldest_age;
-  const auto left = static_cast<double>(deadline - std::min(deadline, now));
+  // A clock that is ahead of every deadline must not leave the files without neighbours.
+  const auto left = static_cast<double>(std::max(deadline, now) - std::min(deadline, now));
   return static_cast<double>(deadline - file.use.expires_by) <= kNeighbourShare * left;
 }
 
