@@ -4,6 +4,7 @@
 
 #include <list>
 
+#include "deep/copy/puller.h"
 #include "deep/rig.h"
 
 namespace tercet::deep::mirror_test {
@@ -271,6 +272,33 @@ TEST(History, ComesFromAllItsSourcesAtOnce) {
     return true;
   };
   EXPECT_TRUE(rig.world.RunUntil(all_whole, Duration(1s) * bytes / (4 * kSourceRate)));
+}
+
+// Each report makes the holder look at every file of the shard.
+TEST(Puller, ReportsOnlyTheLastOfManyLiveFilesSingly) {
+  constexpr LogIndex kFiles = 500;
+  Rig rig;
+  const PuppetFiles server{rig.Start("p1")};
+  Node& node = rig.StartPuppet("b1");
+  std::map<FileId, Puller::Want> wants;
+  Runs runs;
+  for (LogIndex upto = 1; upto <= kFiles; ++upto) {
+    runs.push_back(MakeRun(*server.node.store, rig.Values(0, 1, 10), upto - 1, upto));
+    wants[runs.back()->info().table.id] = {runs.back()->info().table, {NodeIdOf("p1")}, true};
+  }
+  CopyRate rate(kGiB);
+  DiskRoom room(
+      *node.runtime, rig.settings, node.store, [] { return Holdings(); }, [](ShardId) {});
+  size_t reports = 0;
+  size_t files_at_last_report = 0;
+  Puller puller(*node.runtime, rig.settings, *node.peers, node.store, rate, room, nullptr, [&](ShardId shard) {
+    ++reports;
+    files_at_last_report = node.store->List(shard).size();
+  });
+  puller.Set(kShard, std::move(wants), 1);
+  // With no tick, so the last file is reported at once.
+  EXPECT_TRUE(rig.world.RunUntil([&] { return files_at_last_report == kFiles; }, 60s));
+  EXPECT_LT(reports, kFiles / 10);
 }
 
 }  // namespace

@@ -16,6 +16,7 @@ constexpr uint64_t kLeastLoad = LinkWindow::kMostBytes / kHistorySlots;
 constexpr size_t kShardsSearchedForASource = 256;
 // Thousands of shards can wait for a few sources, so only a tick looks at them all.
 constexpr size_t kWaitersTriedAtOnce = 16;
+constexpr ptrdiff_t kMostLiveFilesToldSingly = 32;
 constexpr Duration kRetryPause = 50ms;
 constexpr Duration kLongestPause = 1s;
 
@@ -182,7 +183,7 @@ std::optional<NodeId> Puller::ChooseSource(Entry& entry) const {
 void Puller::OnEnd(Key key, bool repair, Transfer::Outcome outcome) {
   if (std::erase(history_transfers_, transfers_.at(key).get()) > 0) NoteLoads();
   const bool live = transfers_.extract(key).mapped()->live();
-  bool more_to_come = false;
+  bool tell_later = false;
   const bool done = outcome == Transfer::Outcome::kDone;
   if (done && repair) {
     ++files_repaired_;
@@ -194,14 +195,16 @@ void Puller::OnEnd(Key key, bool repair, Transfer::Outcome outcome) {
   if (const auto queue = queues_.find(key.first); queue != queues_.end()) {
     auto& entries = queue->second.entries;
     if (done) entries.erase(key.second);
-    more_to_come = !entries.empty();
+    const auto is_live = [](const auto& each) { return each.second.want.live; };
+    tell_later = live ? std::ranges::count_if(entries, is_live) > kMostLiveFilesToldSingly : !entries.empty();
     if (const auto entry = entries.find(key.second); entry != entries.end()) {
       Postpone(entry->second, outcome);
       if (entry->second.want.live) Enqueue(key.first);
     }
   }
-  // A look at the shard costs time for each of its files, which is too much to pay after each old file.
-  if (!live && more_to_come) {
+  // A look at the shard costs time for each of its files, which is too much to pay after each old file, or after
+  // each of the thousands in a restored run.
+  if (tell_later) {
     untold_.insert(key.first);
   } else {
     on_change_(key.first);
