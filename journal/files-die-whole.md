@@ -39,7 +39,7 @@ The machine's clock now serves, as a wrong one costs only placement.
 Manifests cost 0.002 on each holder with 256 shards, and 0.03 with 4,096.
 
 **Joins** take neighbours: deadlines within a sixteenth of the time left, or ages within a sixteenth of the oldest. Those that will live longest go first, since a join helps only for as long as its files would have lived.
-From seven eighths of the bound, merges that happen anyway do the joining, so the large table is not written for it. No pattern above reaches the bound, so only unit tests have run this rule.
+From seven eighths of the bound, merges that happen anyway do the joining, so the large table is not written for it. No pattern above reaches the bound, but [a trial](#a-trial-by-somebody-else) did.
 
 **Slices** are twelve tables, up to 12 GiB, but beyond 900 MiB only within a sixteenth of the free room. No value file passes 900 MiB.
 
@@ -58,6 +58,21 @@ That has over 1,000 hand-offs in a turnover. The bytes are the holders' counters
 | A ring | 1.57 | 0.27 | 0.43 | 3.93 | 1.31, 1.38 | 1,650 |
 
 **Space misses 1.3 here.** It counts spares, which may be a tenth, and the outputs of merges under way. Both last for seconds, so they should vanish when a turnover takes hours, but we have not shown that.
+
+## A trial by somebody else
+
+A special build gave each handed-over value a file, joined no tiny files, and always allowed 8,192. Values had 300 bytes and three lifetimes. One run each, in memory on a busy machine, and every key was read back.
+
+| Tried | Result |
+|---|---|
+| 9,500 files handed to each shard | Joins began above 7,168, and left 4,900 to 5,800 |
+| From 0.5.0 to 7,000 files a shard, back before `tercet upgrade`, and forward again | Right. The old program joined them at once |
+| Archive, snapshot, both kinds of `verify`, restore and purge at 7,000 | Right, but [the restore was slow](wider-upkeep.md#thousands-of-files-in-a-shard) |
+| The usual build, with 24,000 values of 20 KB that live 6 to 25 s, a tenth of whose expiries are changed or removed. Holders had disks of 256 MiB, which status once called full; or the clocks of the merge node and a write node leapt by 400 days | No error and no wrong answer. Deep files fell from up to 162 MiB to 35, for 32 live |
+
+**A wrong clock cost more than placement.** If the merge node's was ahead of every deadline, no file had time left, so none had a neighbour and nothing bounded their number. The distance from the clock now counts in both directions.
+
+The two tests that changed with the design are as strict for the new bounds. Nothing tested the 12 GiB, and now a test does. Slices over 900 MiB have still not run on real processes.
 
 ## What we left
 

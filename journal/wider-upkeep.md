@@ -43,7 +43,27 @@ That rate was mostly fixed time. In local trials on a busy machine, one each, 57
 
 The machine was busy, and turns of up to 10 ms came in any phase. Two steps plainly grew with all files. Any damage made the loop look at each file for a doubt, and a purge compared its listings there. Workers now do both. A purge still copies each file's id on the loop.
 
-Still open: after a restart, owners send all their manifests at once, and the holder takes them as they come. By the table that may take some hundreds of milliseconds at 2 million files. The merge node had one turn of 51 ms while eight shards were filled, with hundreds of files in each hand-off. And the purge of one key took 38 s in each run, for a reason that we did not find.
+Still open: after a restart, owners send all their manifests at once, and the holder takes them as they come. By the table that may take some hundreds of milliseconds at 2 million files. The merge node had one turn of 51 ms while eight shards were filled, with hundreds of files in each hand-off.
+
+## Thousands of files in a shard
+
+A [later trial](files-die-whole.md#a-trial-by-somebody-else) had 32 shards of 7,000 files, so 224,000 on each holder, and two write nodes. One run, in memory on a busy machine, before the change below.
+
+| | Seconds | Longest turn of a write node, in ms of CPU | Of a holder |
+|---|---|---|---|
+| Cold start | 3.6 | 31 | 38 |
+| Failover | 0.7 | **61** | 19 |
+| The write node's return, and a backup that lost its deep files | 31 | **64** | 21 |
+| `verify` | 4.2 | Under 5 | 17 |
+| Purge of one key | 11.5 | **107** | 47 |
+
+So **the 50 ms are missed** at a ninth of 2 million files. We think that a write node handles many shards' whole manifests in one turn, but did not profile it. Holders had about 5,650 descriptors and peaked at 250 to 360 MiB.
+
+**A restore took time with the square of a run's files.** A holder looked at the whole shard after each new file, which is cheap for the few of a hand-off. But a restore hands over a whole run. Now it looks once in a tick while over 32 new files are still to come.
+Two shards of 7,000 files took 29.7, 28.3 and 23.9 s before, and 6.9, 6.8 and 6.4 after (local trials, alternately). What is left is also quadratic: `Puller::StartSome` passes every waiting file when its source has no slot, and `GuideIn` searches the manifest for each missing one.
+
+**The purge that took 38 s** in `many_files.py` has nothing to do with files. With 2,000 keys it took 4 s after a client's `DEL`, and 30 to 35 s after `tercet delete` or `import`. Those commands run a gateway of their own, which ends without saying that its last writes are settled.
+Owners then keep the receipts for 30 s, and a purge waits for them, since a receipt may hold a value. We left that.
 
 ## A stall that is not explained
 

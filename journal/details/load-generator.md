@@ -106,7 +106,7 @@ meters and part from it. To check a restart:
 ```sh
 tercet bench --dir build/demo --state keys.state
 tercet local down --dir build/demo && tercet local up --dir build/demo
-tercet bench --dir build/demo --state keys.state --verify-only --expect-backups 2
+tercet bench --dir build/demo --state keys.state --verify-only --through nodes --expect-backups 2
 ```
 
 ## Errors

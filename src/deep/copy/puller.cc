@@ -16,7 +16,7 @@ constexpr uint64_t kLeastLoad = LinkWindow::kMostBytes / kHistorySlots;
 constexpr size_t kShardsSearchedForASource = 256;
 // Thousands of shards can wait for a few sources, so only a tick looks at them all.
 constexpr size_t kWaitersTriedAtOnce = 16;
-constexpr ptrdiff_t kMostLiveFilesToldSingly = 32;
+constexpr ptrdiff_t kMostLiveFilesToldSingly = 32;  // More than a hand-off has.
 constexpr Duration kRetryPause = 50ms;
 constexpr Duration kLongestPause = 1s;
 
