@@ -64,7 +64,6 @@ test: test-programs
 known-issues: all
 	@$(INSTALL) run test
 	cmake --build $(BUILD) --parallel $(JOBS) --target known_test
-	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) cmake --build $(BUILD) --target release_0.4.0
 	TERCET=$(TERCET) tests/known/run.py $(KNOWN_JOBS) $(KNOWN_SECONDS) -k "$(KNOWN_TESTS)"
 
 # clang-tidy sees each file alone, so that a missing include shows.

@@ -90,7 +90,7 @@ struct Contents {
 struct Receipt {
   LogName object;
   Section section;            // One of that object's.
-  bool heeds_fences = false;  // The cluster has features::kSiteFences.
+  bool heeds_fences = false;  // False before format version 4.
 };
 
 struct ArchivedFile {

@@ -78,7 +78,7 @@ class Repository {
   // For an object of which only the name counts.
   Result<> WriteName(const std::string& path) const { return Write(path, ""); }
 
-  // A mark is written after its object, and removed before it. Requires features::kArchiveMarks.
+  // A mark is written after its object, and removed before it. There are none before format version 4.
   Result<> WriteMark(const std::string& path) const { return WriteName(MarkOf(path)); }
   // A snapshot's has a copy of it, which tells a sweep what to spare while the snapshot itself can't be read.
   Result<> WriteMark(const std::string& id, const Snapshot& snapshot) const;

@@ -306,7 +306,7 @@ Result<> NoteGiven(const Repository& place, const TakenSnapshot& given) {
   constexpr size_t kMostNotes = 256;
   auto notes = place.List(MarkOf(kSnapshotsFolder));
   if (!notes) return Fail(notes.error());
-  // Backups make that folder, from features::kArchiveMarks on.
+  // Backups make that folder, from format version 4 on.
   Result<> done = notes->empty() ? Result<>() : place.WriteName(GivenPath(given));
   done = done.and_then([&] { return DropSpareSnapshots(place, {given}); });
   std::erase_if(*notes, [](const std::string& leaf) { return !ParseGivenName(leaf); });

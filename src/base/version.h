@@ -12,9 +12,6 @@ namespace tercet {
 
 using Version = uint16_t;
 
-// Release 0.1.0's. No later program speaks it, and every one reads its folders and its etcd.
-inline constexpr Version kFirstVersion = 1;
-
 // The versions that a program speaks. Both are zero if they are not known.
 struct VersionRange {
   Version oldest = 0;
@@ -44,8 +41,8 @@ const Build& ThisBuild();
 // Says that `what` has a version that the program does not speak, and what to do about it.
 std::string Unspoken(std::string_view what, Version version, const Build& build);
 
-inline constexpr const char* kLeavingTheFirstRelease =
-    "to leave release 0.1.0, stop every node and controller, and then start them all on the new program. See "
-    "\"Upgrade from 0.1.0\" in the runbook";
+inline constexpr const char* kLeavingAnEarlierRelease =
+    "stop every node and controller, and then start them all on the new program. Or put the old program back, and go "
+    "through release 0.5.0 and its `tercet upgrade`. See \"Upgrade with a stop\" in the runbook";
 
 }  // namespace tercet

@@ -13,7 +13,6 @@
 #include "cli/commands.h"
 #include "cli/data_flags.h"
 #include "cli/flags/values.h"
-#include "cluster/features.h"
 
 namespace tercet::cli {
 namespace {
@@ -54,8 +53,9 @@ struct Target {
     if (status->value("cluster_id", "").find_first_not_of('0') == std::string::npos ||
         AddressesOf(*status, {"write"}).empty())
       return Fail(Code::kInvalid, "there is no cluster yet: see `tercet status`");
-    if (!features::kRestore.In(status->value("version", Version{0})))
-      return Fail(Code::kInvalid, "the cluster can't do this yet: run `tercet upgrade` first");
+    if (const Version version = status->value("version", Version{0});
+        version != 0 && version < ThisBuild().versions.oldest)
+      return Fail(Code::kInvalid, Unspoken("the cluster", version, ThisBuild()));
     return Target{std::move(*access), std::move(*session), std::move(*status)};
   }
 
@@ -133,8 +133,6 @@ auto NoArchive() {
               "the archive is off, so no standby would get the last writes: run `tercet archive start`");
 }
 
-bool HasFences(const Json& status) { return features::kSiteFences.In(status.value("version", Version{0})); }
-
 // Gives the archive's part of the status.
 Result<Json> AwaitArchive(AdminSession& session, const Logged& logged) {
   for (std::string told;; std::this_thread::sleep_for(kAskEvery)) {
@@ -148,9 +146,7 @@ Result<Json> AwaitArchive(AdminSession& session, const Logged& logged) {
     if (archive.is_null()) return NoArchive();
     const std::string error = archive.value("error", "");
     if (archive.value("foreign", false)) return Fail(Code::kInvalid, error);
-    const UnixMs latest = archive["latest"].is_string() ? ParseTime(archive.value("latest", "")).value_or(0) : 0;
-    if (HasFences(*status) ? archive.value("rounds", uint64_t{0}) >= logged.rounds : latest >= logged.second)
-      return archive;
+    if (archive.value("rounds", uint64_t{0}) >= logged.rounds) return archive;
     if (std::exchange(told, error) != error && !error.empty()) PrintLine(error);
   }
 }
@@ -176,11 +172,6 @@ Result<> Demote(const RestoreFlags& flags) {
 Result<> RecallIfDemoted(Target& target) {
   const Json shards = target.status.value("restore", Json());
   if (!shards.is_object() || shards.value("demoted", 0) == 0) return {};
-  if (!HasFences(target.status)) {
-    return Fail(Code::kInvalid,
-                "until `tercet upgrade`, the cluster can't tell whether a standby has been promoted. To open it all "
-                "the same, make sure that no standby of it takes writes or will be promoted, and add --take-over");
-  }
   return target.AwaitSwitch<Logged>([](restore::Switch& work, auto done) { work.Recall(done); })
       .and_then([&target](const Logged& logged) {
         PrintLine(

@@ -55,7 +55,7 @@ struct ArchiveOrder {
   bool snapshot_due = false;         // Every shard has a base, so it can be cut.
   std::vector<TakenSnapshot> taken;  // Those that the last few commands were given.
   // Some shard is closed by its Restoration, so one that loses its manifests must not open. Requires
-  // features::kSiteFences.
+  // format version 4.
   bool site_closed = false;
   LeaseOrder lease;
 

@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "cluster/epoch_announcement.h"
-#include "cluster/features.h"
 #include "cluster/lease_keeper.h"
 #include "cluster/map_step.h"
 #include "cluster/reporter.h"
@@ -51,7 +50,7 @@ class ControlLink::Impl {
                          if (lease_.OnLeadersGrant(asked, grant)) ReportSoon();
                        },
                    .archive = [this](const ArchiveNews& news) { archive_.Hear(news); }}) {
-    if (options_.self.role == Role::kWrite && features::kOwnerLease.In(options_.version)) lease_.Bind();
+    if (options_.self.role == Role::kWrite) lease_.Bind();
     options_.self.process = peers.self();
     map_.cluster_id = options_.cluster_id;
     Merge(map_.settings, saved_settings_.settings());
@@ -106,8 +105,7 @@ class ControlLink::Impl {
                      .report = HostsReport(),
                      .kernel = options_.site && options_.site->machine.empty() ? options_.site->kernel : 0,
                      .build = options_.build,
-                     .version = options_.version,
-                     .hears_only_addressed = true};
+                     .version = options_.version};
     check_in.given = given_;
     check_in.settings = map_.settings;
     saved_settings_.Save(options_.cluster_id, map_.settings);
@@ -234,9 +232,6 @@ class ControlLink::Impl {
     saved_settings_.Save(options_.cluster_id, imposed_);
     if (const std::string warning = Overruled(imposed_, given_); !warning.empty())
       runtime_.Log(Severity::kWarning, warning);
-    // The answer to a report would say so too, but this map may give the node a shard before that comes.
-    if (!features::kClusterSettings.In(options_.version))
-      host_.OnVersion(options_.version = features::kClusterSettings.since);
   }
 
   void Join(const Bytes& first_step) {

@@ -86,18 +86,18 @@ struct CheckIn {
   std::optional<std::vector<KnownEpoch>> epochs;  // If the leader wants them.
   std::optional<Bytes> map;                       // Likewise: a whole map as a MapStep, for a new leader to go on from.
   std::vector<NodeInfo> founders;    // With the epochs, for a leader that is rebuilding. See ControlLink::Options.
-  uint64_t kernel = 0;               // As in `site`, but zero if the node was given a machine. For release 0.3.0.
+  uint64_t kernel = 0;               // As in `site`, but zero if the node was given a machine.
   std::vector<Address> controllers;  // Its --control, from time to time.
   Build build = ThisBuild();
   Version version = 0;             // The cluster's, as far as the node knows.
   bool removed = false;            // A leader has told this process that it is removed, which etcd may have forgotten.
   std::vector<KnownEpoch> traces;  // With the epochs. See ControlLink::Host::Traces.
   bool lost_leader = false;        // Its last report got no answer from a leader.
-  bool hears_only_addressed = false;  // Release 0.2.0 also lists in `hears` the nodes that it can't dial.
-  GivenSettings given;                // The process's own.
-  SharedSettings settings;            // The cluster's, as far as the node knows.
-  bool leased = false;                // It serves only under a lease.
-  uint64_t marks_seen = 0;            // As in AskLease.
+  bool hears_only_addressed = true;  // Release 0.5.0 believes `hears` only if this is set.
+  GivenSettings given;               // The process's own.
+  SharedSettings settings;           // The cluster's, as far as the node knows.
+  bool leased = false;               // It serves only under a lease.
+  uint64_t marks_seen = 0;           // As in AskLease.
   std::optional<Site> site;
   // The processes whose log its folder has kept. Sent with the epochs, and while it has no map.
   std::vector<Incarnation> kept;
@@ -111,7 +111,7 @@ struct Admittance {
   Version version = 0;  // The cluster's.
 };
 
-// From a node on a folder of release 0.1.0, before it touches that. An error of kInvalid turns it back.
+// From a node on a folder of an unspoken version, before it touches that. An error of kInvalid turns it back.
 struct AskEntry {
   static constexpr std::string_view kName = "control.ask_entry";
   using Reply = Admittance;
@@ -119,6 +119,7 @@ struct AskEntry {
   uint64_t cluster_id = 0;
   Build build;
   uint32_t shard_count = 0;
+  Version version = 0;  // As in its Identity.
 };
 
 // Tells a process that it must stop, where it can't be told in a reply: of two with one name, only one keeps a link.
@@ -134,8 +135,8 @@ struct Introduction {
   static constexpr std::string_view kName = "control.introduction";
 
   Process process;
-  uint64_t term = 0;  // The sender's. Release 0.3.0 gives none.
-  // As in CheckInReply. Release 0.4.0 gives none, and nor does a leader that an operator has confirmed.
+  uint64_t term = 0;  // The sender's.
+  // As in CheckInReply. A leader that an operator has confirmed gives none.
   std::optional<uint64_t> etcd;
 };
 

@@ -120,8 +120,7 @@ void Reporter::OnAnswer(uint64_t sequence, AskedAt asked, Result<CheckInReply> r
   if (last_reply_.archive) hooks_.archive(*last_reply_.archive);
   if (last_reply_.verdict == Verdict::kAskAgain) SendAfter(kHurriedInterval);
   dismissed_ = last_reply_.verdict == Verdict::kRefused;
-  // A removed process goes on reporting, to remind a leader whose etcd has forgotten. One of release 0.2.0 takes no
-  // notice and accepts it, and may then give it data.
+  // A removed process goes on reporting, to remind a leader whose etcd has forgotten.
   const bool removed = last_reply_.verdict == Verdict::kRemoved;
   const bool was_removed = removed_;
   if (last_reply_.verdict != Verdict::kAskAgain) removed_ = removed;

@@ -16,7 +16,7 @@ struct SharedSetting {
   friend bool operator==(const SharedSetting&, const SharedSetting&) = default;
 };
 
-// Sorted by name, and empty until the cluster has reached features::kClusterSettings. etcd has a copy, and so has every
+// Sorted by name, and empty in a cluster from before 0.4.0 until `tercet upgrade`. etcd has a copy, and so has every
 // node. Copies are merged whenever they meet, so none that is lost or old undoes a change.
 using SharedSettings = std::vector<SharedSetting>;
 

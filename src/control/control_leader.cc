@@ -15,6 +15,8 @@ namespace {
 using Health = Detector::Health;
 using Verdict = CheckInReply::Verdict;
 
+constexpr Version kControllerStateSince = 3;
+
 constexpr Duration kTick = 100ms;
 // Nodes that had a frozen leader need a timeout of 1 s to leave it.
 constexpr Duration kListenFor = 1500ms;
@@ -91,8 +93,10 @@ void ControlLeader::Tick() {
   members_.Tick();
   outreach_.Tick();
   configurator_.EnforceStored();
-  members_.TakeOrders(leases_.KeptOrders(), upgrader_.Settled());
-  if (leases_.InForce(upgrader_.Settled())) leases_.Tick();
+  if (upgrader_.Settled() != 0) {
+    members_.TakeOrders(leases_.KeptOrders());
+    leases_.Tick();
+  }
   Advance();
   if (stage_ != Stage::kActing) return;
   if (MayBalance() && runtime_.Now() >= balance_at_) {
@@ -108,7 +112,7 @@ void ControlLeader::Tick() {
 void ControlLeader::Advance() {
   model_.SetStandbys(features::kEightStandbys.In(upgrader_.Settled()) ? kStandbys : kStandbysBeforeUpgrade);
   if (stage_ == Stage::kFounding) Found(std::nullopt);
-  if (stage_ == Stage::kListening && metadata_store_.idle()) {
+  if (stage_ == Stage::kListening && metadata_store_.idle() && !upgrader_.Outdated()) {
     const auto accounted_for = [this](const auto& entry) {
       return entry.second.gave_epochs || members_.detector().Of(entry.first).health == Health::kDown;
     };
@@ -137,8 +141,7 @@ Founding::Step ControlLeader::Found(std::optional<Founding::Order> order) {
   created_ = founding.step == Founding::Step::kCreate;
   ClusterRecord cluster = memory_.Signed(created_ ? ClusterRecord{runtime_.Random() | 1, options_.shards, true}
                                                   : ClusterRecord{founding.cluster_id, founding.shard_count, false});
-  // The nodes of a cluster that is rebuilt tell of its version as they report.
-  cluster.version = created_ ? upgrader_.Attainable() : options_.build.versions.oldest;
+  cluster.version = created_ ? upgrader_.Attainable() : LeastVersionOf(cluster.cluster_id);
   cluster.lacks_lists = !created_;
   if (created_) configurator_.Complete(cluster, Origin::kNewCluster);
   runtime_.Count(created_ ? "control.created" : "control.rebuilt");
@@ -151,11 +154,20 @@ Founding::Step ControlLeader::Found(std::optional<Founding::Order> order) {
   return founding.step;
 }
 
+// For a rebuild. Nodes that report tell of any later version.
+Version ControlLeader::LeastVersionOf(uint64_t cluster_id) const {
+  const auto reports = [cluster_id](const auto& entry) { return entry.second.cluster_id == cluster_id; };
+  std::optional<Version> least;
+  for (const auto& [id, ask] : at_the_door_) {
+    if (ask.cluster_id == cluster_id) least = std::max(least.value_or(0), ask.version);
+  }
+  return least && std::ranges::none_of(members_.roster().nodes(), reports) ? *least : options_.build.versions.oldest;
+}
+
 // A later leader would take a cluster that only etcd knows for one that was forgotten. So a new one waits for its
 // controller state, but not for a disk that hangs.
 void ControlLeader::Record(const ClusterRecord& cluster) {
-  if (created_ && features::kOwnerLease.In(cluster.version) && !leases_.KeepNew(cluster.cluster_id) &&
-      runtime_.Now() - stage_since_ < kListenFor)
+  if (created_ && !leases_.KeepNew(cluster.cluster_id) && runtime_.Now() - stage_since_ < kListenFor)
     return runtime_.After(1ms, life_.Bind([this, cluster] { Record(cluster); }));
   metadata_store_.Put(ClusterKey(), EncodeRecord(cluster), life_.Bind([this, cluster] { Listen(cluster, {}); }));
 }
@@ -176,18 +188,11 @@ void ControlLeader::Listen(const ClusterRecord& cluster, const std::vector<Shard
   if (created_) leases_.NoteRemembered();
 }
 
-// Before version 3 controllers keep nothing that could tell, but only a node can show that the cluster is so old.
-bool ControlLeader::KnowsThePast() const {
-  if (created_) return true;
-  const auto told = [this](const auto& entry) {
-    return entry.second.gave_epochs && entry.second.cluster_id == cluster_.cluster_id;
-  };
-  return leases_.remembers() ||
-         (!features::kOwnerLease.In(cluster_.version) && std::ranges::any_of(members_.roster().nodes(), told));
-}
+bool ControlLeader::KnowsThePast() const { return created_ || leases_.remembers(); }
 
 bool ControlLeader::AwaitsConfirmation() const {
-  return stage_ == Stage::kListening && runtime_.Now() - stage_since_ > kListenFor && !KnowsThePast();
+  return stage_ == Stage::kListening && runtime_.Now() - stage_since_ > kListenFor && !KnowsThePast() &&
+         !upgrader_.Outdated();
 }
 
 void ControlLeader::Act() {
@@ -205,7 +210,7 @@ void ControlLeader::Act() {
 bool ControlLeader::MayBalance() const { return stage_ == Stage::kActing && !publisher_.congested(); }
 
 bool ControlLeader::AllGaveEpochs() const {
-  return cluster_.knows_all_nodes && !leases_.AwaitsList(cluster_.version) && !members_.roster().nodes().empty() &&
+  return cluster_.knows_all_nodes && !leases_.AwaitsList() && !members_.roster().nodes().empty() &&
          std::ranges::all_of(members_.roster().nodes(), [](const auto& entry) { return entry.second.gave_epochs; });
 }
 
@@ -238,7 +243,22 @@ void ControlLeader::OnCheckIn(const CheckIn& check_in, Responder<CheckIn> respon
 
 Result<Admittance> ControlLeader::OnAskEntry(NodeId from, const AskEntry& ask) {
   if (stage_ == Stage::kFounding && at_the_door_.emplace(from, ask).second) arrival_at_ = runtime_.Now();
+  if (upgrader_.Outdated() && ask.cluster_id == cluster_.cluster_id) LeaveEarlierRelease(ask.version);
   return upgrader_.OnAskEntry(ask);
+}
+
+// Before version 3 controllers kept no state, so the lack of one is no sign of a loss. Only a node's folder can show
+// that the cluster is so old, and nodes that know better get the time to report. The state is made before the version
+// rises, since a later leader would wait for an operator. But a disk that hangs is not waited for.
+void ControlLeader::LeaveEarlierRelease(Version of_folder) {
+  const Duration listened = runtime_.Now() - stage_since_;
+  if (std::max(cluster_.version, of_folder) < kControllerStateSince) {
+    if (listened <= kListenFor) return;
+    leases_.NoteRemembered();
+    if (!stateless_until_) stateless_until_ = runtime_.Now() + kListenFor;
+    if (!leases_.KeepNew(cluster_.cluster_id) && runtime_.Now() < *stateless_until_) return;
+  }
+  upgrader_.CatchUp();
 }
 
 CheckInReply ControlLeader::Answer(const CheckIn& check_in) {
@@ -253,7 +273,7 @@ CheckInReply ControlLeader::Answer(const CheckIn& check_in) {
   reply.control = watch_.state();
   reply.etcd = watch_.etcd();
   if (const std::optional<Process> ended = leases_.NoteProcess(check_in)) members_.NoteEnded(*ended);
-  if (leases_.InForce(reply.version)) reply.lease = leases_.Grant(check_in);
+  if (reply.version != 0) reply.lease = leases_.Grant(check_in);
   operations_.OnCheckIn(check_in, reply);
   return reply;
 }

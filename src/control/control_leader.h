@@ -45,7 +45,6 @@ class ControlLeader {
   const Roster& roster() const { return members_.roster(); }
   const ClusterModel& model() const { return model_; }
   const Shards& shards() const { return shards_; }
-  bool has_cluster() const { return stage_ != Stage::kFounding; }
   Version version() { return upgrader_.Settled(); }
 
  private:
@@ -54,6 +53,9 @@ class ControlLeader {
   void Tick();
   void Advance();
   Founding::Step Found(std::optional<Founding::Order> order);
+  Version LeastVersionOf(uint64_t cluster_id) const;
+  // On the word of a node at the door. To be repeated until it has taken effect.
+  void LeaveEarlierRelease(Version of_folder);
   void Record(const ClusterRecord& cluster);
   void Listen(const ClusterRecord& cluster, const std::vector<ShardRecord>& shards);
   bool KnowsThePast() const;
@@ -94,6 +96,7 @@ class ControlLeader {
   bool created_ = false;  // By this leader, so that no shard can have a past.
   std::string founding_waits_for_;
   std::map<NodeId, AskEntry> at_the_door_;
+  std::optional<Instant> stateless_until_;  // See LeaveEarlierRelease.
 
   ClusterModel model_;
   Publisher publisher_;

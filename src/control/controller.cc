@@ -8,14 +8,13 @@
 #include <utility>
 
 #include "base/text.h"
-#include "cluster/features.h"
 #include "cluster/map_step.h"
 #include "cluster/relay.h"
 #include "control/control_leader.h"
 #include "control/handover.h"
 #include "control/nodes/reachability_poll.h"
+#include "control/state/earlier_release_guard.h"
 #include "control/state/election.h"
-#include "control/state/first_release_guard.h"
 #include "control/status/page.h"
 #include "control/status/troubles.h"
 #include "web/front_door.h"
@@ -46,7 +45,8 @@ class Service : public Controller {
         reachability_poll_(runtime, peers_, *registry_),
         lease_granter_(runtime, peers_, memory_),
         inherited_epochs_(runtime, *registry_),
-        guard_(runtime, peers_, [this] { runtime_.Post(term_.Bind([this] { OnFirstRelease(); })); }),
+        guard_(runtime, peers_, options_.build.versions.oldest,
+               [this] { runtime_.Post(term_.Bind([this] { OnEarlierRelease(); })); }),
         http_(runtime, [this](std::string_view path) { return Get(path); }),
         election_(runtime, *registry_, options_.advertise.value_or(options_.listen),
                   {.elected = [this](const Registry::Expect& key) { Load(key); },
@@ -61,6 +61,10 @@ class Service : public Controller {
       if (leader_ && suspected) leader_->OnLinkBroken(node);
     });
     peers_.Serve<CheckIn>([this](const Process&, const CheckIn& check_in, Responder<CheckIn> respond) {
+      guard_.Hear(check_in);
+      // Such a node must not take this controller for its leader, even for a moment.
+      if (const Result<> free = guard_.Objection(); !free && leader_ && leader_->version() == 0)
+        return respond(CheckInReply{.redirect = Redirect{.why = free.error().message}});
       watch_.NoteControllers(check_in.controllers);
       memory_.HearNode(check_in.cluster_id, check_in.settings);
       if (check_in.leaderless || check_in.lost_leader) Plead(check_in.node, ReachabilityPoll::Plea::kUnanswered);
@@ -160,14 +164,13 @@ class Service : public Controller {
       return;
     }
     if (guard_.MustListen(*records)) {
-      runtime_.After(FirstReleaseGuard::kListenFor, term_.Bind([this, election_key] { Load(election_key); }));
+      runtime_.After(EarlierReleaseGuard::kListenFor, term_.Bind([this, election_key] { Load(election_key); }));
       return;
     }
     if (const Result<> free = guard_.Objection(); !free) {
-      election_.StepDown(free.error().message, FirstReleaseGuard::kListenFor);
+      election_.StepDown(free.error().message, EarlierReleaseGuard::kListenFor);
       return;
     }
-    if (records->cluster) guard_.Pass();
     metadata_store_ = std::make_unique<MetadataStore>(runtime_, *registry_, election_key, items, [this] {
       election_.StepDown("etcd no longer has its election key");
     });
@@ -178,16 +181,16 @@ class Service : public Controller {
                             term_.Bind([this](const std::vector<OwnEpoch>& epochs) { leader_->Inherit(epochs); }));
   }
 
-  void OnFirstRelease() {
+  void OnEarlierRelease() {
     if (!leader_) return;
-    if (leader_->has_cluster()) return guard_.Pass();
+    if (leader_->version() != 0) return guard_.Pass();
     if (const Result<> free = guard_.Objection(); !free)
-      election_.StepDown(free.error().message, FirstReleaseGuard::kListenFor);
+      election_.StepDown(free.error().message, EarlierReleaseGuard::kListenFor);
   }
 
   Result<> CheckVersion(const Records& records) const {
     const Version version = records.cluster ? records.cluster->version : Version{0};
-    if (version == 0 || options_.build.versions.Has(version)) return {};
+    if (version <= options_.build.versions.newest) return {};
     return Fail(Code::kInvalid, Unspoken("the cluster", version, options_.build));
   }
 
@@ -232,6 +235,7 @@ class Service : public Controller {
   }
 
   void Retire() {
+    if (leader_ && leader_->version() != 0) guard_.Pass();
     elected_ = false;
     term_.Reset();
     guard_.EndTerm();
@@ -278,8 +282,7 @@ class Service : public Controller {
 
   // The next controller may be replaced once this one can lead, and its folder has what the others' have.
   HttpResponse Ready() {
-    const std::optional<ClusterRecord>& cluster = memory_.cluster();
-    const bool kept = !cluster || !features::kOwnerLease.In(cluster->version) || lease_granter_.stored();
+    const bool kept = !memory_.cluster() || lease_granter_.stored();
     ready_ = ready_ || (kept && (leader_ || election_.following()));
     if (ready_) return {.body = "ok\n"};
     if (!kept) return {.status = 503, .body = "no leader has filled its folder yet. Is it in the nodes' --control?\n"};
@@ -322,7 +325,7 @@ class Service : public Controller {
   ReachabilityPoll reachability_poll_;
   LeaseGranter lease_granter_;
   InheritedEpochs inherited_epochs_;
-  FirstReleaseGuard guard_;
+  EarlierReleaseGuard guard_;
   HttpServer http_;
   std::list<Callback<HttpResponse>> await_status_;
   std::unique_ptr<FrontDoor> door_;

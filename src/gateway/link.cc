@@ -88,11 +88,10 @@ void Link::OnErrorLine(std::string_view line) {
   if (!old_program && !line.starts_with("TOOOLD ")) return Close(why);
   // A cluster's version never falls, but a node on a new disk takes a moment to learn it.
   if (!old_program && context_.routing_table.shard_count() > 0) return Close("it has not yet heard from a controller");
-  End(Ending::kTooOld,
-      fmt::format("ERR the cluster at {} is too old for a gateway: {}", ToString(plan_.address),
-                  old_program ? "bring its nodes to release 0.4.0 or later, and then run `tercet upgrade`; or that is "
-                                "no node's address, but that of a gateway or of another Redis server"
-                              : why));
+  End(Ending::kTooOld, fmt::format("ERR the cluster at {} is too old for a gateway: {}", ToString(plan_.address),
+                                   old_program ? "bring its nodes to this release; or that is "
+                                                 "no node's address, but that of a gateway or of another Redis server"
+                                               : why));
 }
 
 bool Link::OnFrame(const link::Frame& frame, const Bytes& input) {

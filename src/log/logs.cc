@@ -1,6 +1,5 @@
 #include "log/logs.h"
 
-#include "cluster/features.h"
 #include "cluster/relay.h"
 
 namespace tercet {
@@ -74,7 +73,7 @@ Result<bool> Logs::Recover() {
 ShardLog& Logs::Of(ShardId shard) { return shards_.Get(shard, context_, sequencer_, shard, listener_); }
 
 void Logs::Tick() {
-  if (features::kLogEndMarks.In(identity_.version)) store_.wal().KeepEndMarks();
+  store_.wal().KeepEndMarks();
   const std::set<ShardId> restless = std::exchange(restless_, {});
   const auto tick = [this](ShardId shard, ShardLog& log) {
     log.Tick();

@@ -371,7 +371,7 @@ void ShardLog::OnStanding(const EpochStatus& standing) {
 std::optional<ShardReport> ShardLog::Report() {
   std::optional<ShardReport> report = Describe();
   if (!report) return report;
-  report->needs_no_operator &= context_.marks.in_use() && TrustsDisks(context_.map.settings);
+  report->needs_no_operator &= TrustsDisks(context_.map.settings);
   if (!report->needs_no_operator) return report;
   const Instant now = context_.runtime.Now();
   confirmation_.Renew(now);

@@ -25,9 +25,9 @@ class Doorstep final : public Node {
                                                       .versions = options_.build.versions})),
         search_(runtime, options_.controllers),
         complain_at_(runtime.Now() + kFirstComplaintAfter) {
-    runtime_.Log(Severity::kInfo, "the data folder is from release 0.1.0; waiting for a controller to let it in");
-    peers_->OnFirstRelease(
-        [this] { TurnBack(fmt::format("a controller still runs release 0.1.0: {}", kLeavingTheFirstRelease)); });
+    runtime_.Log(Severity::kInfo, "the data folder is from an earlier release; waiting for a controller to let it in");
+    peers_->OnEarlierRelease(
+        [this] { TurnBack(fmt::format("a controller runs a release before 0.5.0: {}", kLeavingAnEarlierRelease)); });
     Ask();
   }
 
@@ -41,7 +41,8 @@ class Doorstep final : public Node {
 
  private:
   void Ask() {
-    peers_->Call(peers_->Alias(search_.target()), AskEntry{identity_.cluster_id, options_.build, identity_.shard_count},
+    peers_->Call(peers_->Alias(search_.target()),
+                 AskEntry{identity_.cluster_id, options_.build, identity_.shard_count, identity_.version},
                  kAnswerTimeout, life_.Bind([this](const Result<Admittance>& entry) { OnAnswer(entry); }));
   }
 
@@ -62,7 +63,7 @@ class Doorstep final : public Node {
 
   void TurnBack(const std::string& why) {
     life_.Reset();
-    runtime_.Halt(fmt::format("{}. The data folder is as release 0.1.0 left it", why));
+    runtime_.Halt(fmt::format("{}. The data folder is unchanged, and the old program can start on it", why));
   }
 
   void Enter(Version version) {
@@ -70,7 +71,7 @@ class Doorstep final : public Node {
     identity_.version = version;
     auto node = SaveIdentity(runtime_.disk(), identity_).and_then([this] { return Node::Start(runtime_, options_); });
     if (!node) return runtime_.Halt(node.error().message);
-    runtime_.Count("node.left_first_release");
+    runtime_.Count("node.left_earlier_release");
     node_ = std::move(*node);
   }
 

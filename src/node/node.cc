@@ -1,5 +1,4 @@
 #include "node/node.h"
-#include "cluster/features.h"
 
 #include <fmt/core.h>
 
@@ -123,7 +122,6 @@ class RunningNode final : public Node, ControlLink::Host {
                               .users = keyring_.users(),
                               .tls = options_.tls,
                               .request_timeout = options_.settings.request_timeout,
-                              .serves_gateways = [this] { return features::kGatewayLinks.In(control_.version()); },
                               .serves_direct_clients = [this] { return control_.settings().direct_clients; }});
     }
     room_watch_.emplace(context_, *role_);
@@ -429,7 +427,8 @@ Result<std::unique_ptr<Node>> Node::Start(Runtime& runtime, NodeOptions options)
   auto identity = IdentityFor(runtime, options);
   if (!identity) return Fail(identity.error());
   if (identity->cluster_id == 0) identity->version = options.build.versions.oldest;
-  if (identity->version == 0) return WaitOnDoorstep(runtime, std::move(options), std::move(*identity));
+  if (identity->version < options.build.versions.oldest)
+    return WaitOnDoorstep(runtime, std::move(options), std::move(*identity));
   if (!options.build.versions.Has(identity->version)) {
     return Fail(Code::kInvalid, Unspoken("the data folder", identity->version, options.build));
   }

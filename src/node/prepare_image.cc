@@ -16,7 +16,7 @@ Result<std::string> EditIdentity(Disk& disk, Change change) {
   if (identity->cluster_id == 0) return Fail(Code::kNotFound, "no node has joined a cluster with this folder");
   if (identity->version == 0)
     return Fail(Code::kInvalid, "the folder is as release 0.1.0 left it: upgrade its cluster first");
-  if (!ThisBuild().versions.Has(identity->version))
+  if (identity->version > ThisBuild().versions.newest)
     return Fail(Code::kInvalid, Unspoken("the data folder", identity->version, ThisBuild()));
   std::string outcome = change(*identity);
   return SaveIdentity(disk, *identity).map([&outcome] { return std::move(outcome); });

@@ -11,13 +11,6 @@
 #include "base/spelling.h"
 
 namespace tercet::peer {
-namespace {
-
-// Older programs sign with the secret's very bytes, stray ones included. This is the link's version, not the cluster's.
-constexpr Version kTidySecretSince = 3;
-constexpr Version kNewProofsSince = 3;
-
-}  // namespace
 
 enum class Handshake::Verdict : uint64_t { kWelcome, kWrongSecret, kWrongCluster, kWrongNode, kMalformed };
 
@@ -55,12 +48,12 @@ Result<> Handshake::TakeGreeting(std::string_view& input) {
   const std::optional<Version> shared = local_.versions.NewestSharedWith(theirs);
   if (!shared) {
     if (!dialler_) Greet();
-    const bool first = theirs.newest == kFirstVersion;
-    if (first) local_.on_first_release();
+    const bool older = theirs.newest < local_.versions.oldest;
+    if (older) local_.on_earlier_release();
     return Fail(Code::kInvalid,
                 fmt::format("it speaks {} of the peer protocol, and this program {}; {}", ToString(theirs),
                             ToString(local_.versions),
-                            first ? kLeavingTheFirstRelease : "upgrade the older one, a release at a time"));
+                            older ? kLeavingAnEarlierRelease : "upgrade the older one, a release at a time"));
   }
   version_ = *shared;
   if (input.size() < sizeof(Preamble) + sizeof(Nonce)) return {};
@@ -117,12 +110,12 @@ void Handshake::Prove() {
 
 std::optional<std::string> Handshake::ProveAgain() {
   const std::string secret = SecretsIn(local_.secret).front();
-  if (version_ < kNewProofsSince || std::exchange(our_secret_, secret) == secret) return std::nullopt;
+  if (std::exchange(our_secret_, secret) == secret) return std::nullopt;
   return std::string(RawBytes(Sign(dialler_, ours_, secret)));
 }
 
 std::optional<std::string> Handshake::ProveAdmin() const {
-  if (!dialler_ || local_.admin_key.empty() || version_ < kNewProofsSince) return std::nullopt;
+  if (!dialler_ || local_.admin_key.empty()) return std::nullopt;
   return SignAsAdmin(local_.admin_key, local_.desk + Transcript(dialler_, ours_));
 }
 
@@ -169,7 +162,7 @@ std::string Handshake::Transcript(bool by_dialler, const Identity& identity) con
 Handshake::Mac Handshake::Sign(bool by_dialler, const Identity& identity, const std::string& secret) const {
   const std::string text = Transcript(by_dialler, identity);
   Mac mac{};
-  std::ranges::copy(Hmac(version_ >= kTidySecretSince ? Tidy(secret) : secret, text), mac.begin());
+  std::ranges::copy(Hmac(Tidy(secret), text), mac.begin());
   return mac;
 }
 

@@ -23,7 +23,7 @@ struct Local {
   Duration tick;
   uint64_t cluster = 0;
   VersionRange versions = ThisBuild().versions;
-  std::function<void()> on_first_release = [] {};
+  std::function<void()> on_earlier_release = [] {};
   // As in Peers.
   std::string admin_key;
   std::vector<std::string> admins;

@@ -216,8 +216,9 @@ bool Peers::InTouchSince(NodeId node, Instant since) const {
 
 void Peers::OnSuspicion(Callback<NodeId, bool> listener) { impl_->listeners_.push_back(std::move(listener)); }
 
-void Peers::OnFirstRelease(Task listener) {
-  impl_->board_.local.on_first_release = [impl = impl_.get(), listener = std::make_shared<Task>(std::move(listener))] {
+void Peers::OnEarlierRelease(Task listener) {
+  impl_->board_.local.on_earlier_release = [impl = impl_.get(),
+                                            listener = std::make_shared<Task>(std::move(listener))] {
     impl->runtime_.Post(impl->life_.Bind([listener] { (*listener)(); }));
   };
 }

@@ -145,8 +145,8 @@ class Peers {
   bool InTouchSince(NodeId node, Instant since) const;
   // Adds a listener for changes of Suspected.
   void OnSuspicion(Callback<NodeId, bool> listener);
-  // `listener` runs whenever a link is refused because its other end runs release 0.1.0, which proves no secret.
-  void OnFirstRelease(Task listener);
+  // `listener` runs whenever a link is refused because its other end is too old. That has proved no secret.
+  void OnEarlierRelease(Task listener);
 
  private:
   // Returns false for a malformed body, which closes the link. The reply is null for a one-way message.

@@ -85,7 +85,7 @@ struct Cut {
   Duration keep_for{};
   Duration hold_for{};
   bool surveyed = false;
-  bool every_shard = false;     // Each gets one piece, even if it has no keys. Requires features::kArchive.
+  bool every_shard = false;     // Each gets one piece, even if it has no keys.
   bool reports_stamps = false;  // A stamp of the time of day is no write in the range, and the check tells of it.
   // The owner also cuts the shards that it has sealed or gained, and its check may name epochs that have ended.
   // Release 0.5.0 ignores this and the next, and fails the scan at any change of epoch.

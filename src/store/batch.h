@@ -18,7 +18,7 @@ struct Mutation {
   std::optional<std::string_view> value;  // Empty for a deletion.
   std::optional<uint64_t> version;        // What the key has afterwards, even if it is deleted.
   UnixMs forget_at = 0;                   // Of a deletion's version. The owner sets it.
-  UnixMs expires_at = 0;                  // Of a value, unless zero. Requires features::kWallTime.
+  UnixMs expires_at = 0;                  // Of a value, unless zero.
   bool from_now = false;                  // `expires_at` is a span, which counts from when the write enters the log.
 };
 

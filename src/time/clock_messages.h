@@ -22,7 +22,7 @@ struct ClockReading {
   // How far its boot clock may have gained or lost, for all that it knows.
   uint64_t may_lead_ms = 0;
   uint64_t may_lag_ms = 0;
-  bool counts_confirmations = false;  // Release 0.4.0 obeys them, and counts none.
+  bool counts_confirmations = false;  // Always set, for release 0.5.0.
   int64_t step_ms = 0;                // How far the last confirmation moved the steady time.
   bool confirmation_unsaved = false;
   bool voided = false;       // It is not settled, and knows of a time that had kept running and lacked a confirmation.
@@ -36,7 +36,7 @@ struct ClockReading {
 struct AskWallClock {
   static constexpr std::string_view kName = "clock.ask";
   using Reply = ClockReading;
-  // Release 0.4.0 serves keys by a time that goes on from before a stop, so it is given none.
+  // Always set. Otherwise release 0.5.0 withholds a time that goes on from before a stop.
   bool doubts_resumed = true;
 };
 

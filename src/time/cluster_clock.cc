@@ -37,15 +37,14 @@ ClusterClock::ClusterClock(Runtime& runtime, Peers& peers, const ControlLink& co
       ticker_(runtime, kPollEvery / kLooksPerPoll, [this] { Look(); }) {
   WatchTimeDaemon();
   if (awaits_sync_until_) runtime.Log(Severity::kWarning, "this machine's clock has no vote until it is synced");
-  peers.Serve<AskWallClock>(life_.Bind(
-      [this](const Process&, const AskWallClock& ask, Responder<AskWallClock> respond) { respond(Answer(ask)); }));
+  peers.Serve<AskWallClock>(
+      life_.Bind([this](const Process&, const AskWallClock&, Responder<AskWallClock> respond) { respond(Answer()); }));
   peers.On<TrustWallClocks>(life_.Bind([this](const Process&, const TrustWallClocks&) { OnTrust(); }));
 }
 
-ClockReading ClusterClock::Answer(const AskWallClock& ask) const {
+ClockReading ClusterClock::Answer() const {
   ClockReading reading{.wall = ToNow(OwnWall())};
-  if (times_ && (!times_->resumed || ask.doubts_resumed))
-    reading = {reading.wall, ToNow(times_->steady), ToNow(times_->shown), times_->agreed};
+  if (times_) reading = {reading.wall, ToNow(times_->steady), ToNow(times_->shown), times_->agreed};
   reading.machines = machine_count_.value();
   reading.last_known = memory_.last_known();
   reading.resumed = times_ && times_->resumed;
@@ -62,8 +61,6 @@ ClockReading ClusterClock::Answer(const AskWallClock& ask) const {
   reading.unconfirmed_ms = (runtime_.Now() - confirmed_at_) / 1ms;
   return reading;
 }
-
-bool ClusterClock::guards_expiry() const { return features::kWallTime.In(control_.version()); }
 
 bool ClusterClock::names_seconds() const { return control_.archive().order().on(); }
 
@@ -82,7 +79,7 @@ void ClusterClock::OnMapChanged() {
 
 void ClusterClock::Look() {
   const bool woke = Silence() > 0s;
-  if (times_ && guards_expiry() && BootClockLeap() > 0s) ForgetTime();
+  if (times_ && BootClockLeap() > 0s) ForgetTime();
   if (woke) silent_until_ = woke_at_ = runtime_.Now();
   unwitnessed_ = Unwitnessed();
   looked_at_ = runtime_.Now();
@@ -94,7 +91,7 @@ void ClusterClock::Poll() {
   looks_since_poll_ = 0;
   WatchTimeDaemon();
   // The last machine that is up has only its own word, like the only machine of a cluster.
-  if (!settled() || !guards_expiry() || poller_.MachinesUp() == 1) confirmed_at_ = runtime_.Now();
+  if (!settled() || poller_.MachinesUp() == 1) confirmed_at_ = runtime_.Now();
   if (!seeking_since_) return;
   ListMachines();
   machine_count_.Save();
@@ -103,10 +100,8 @@ void ClusterClock::Poll() {
   if (!agreed()) return;
   Steer();
   Settle();
-  if (guards_expiry()) {
-    const UnixMs reached = ToNow(times_->steady - MayLead() - MayHaveSlewed());
-    memory_.NoteTime(reached, /*fresh=*/names_seconds() && reached > memory_.last_known());
-  }
+  const UnixMs reached = ToNow(times_->steady - MayLead() - MayHaveSlewed());
+  memory_.NoteTime(reached, /*fresh=*/names_seconds() && reached > memory_.last_known());
   WarnOfOwnClock();
   AskWitnesses();
 }
@@ -165,7 +160,7 @@ void ClusterClock::Hear(const Question& question, const ClockReading& reading) {
   const Bounds doubts{-static_cast<int64_t>(reading.may_lead_ms) * 1ms, static_cast<int64_t>(reading.may_lag_ms) * 1ms};
   const Times theirs{here(reading.steady), here(reading.shown),   reading.agreed, reading.resumed,
                      reading.provisional,  reading.confirmations, doubts};
-  if (reading.counts_confirmations && reading.confirmations > memory_.confirmations()) CatchUpWith(reading, theirs);
+  if (reading.confirmations > memory_.confirmations()) CatchUpWith(reading, theirs);
   const bool lacks_confirmation = LacksConfirmation(reading);
   if (!lacks_confirmation) memory_.RaiseEra(reading.era);
   const bool outranked = Outranks(theirs);

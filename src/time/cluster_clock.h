@@ -23,8 +23,7 @@ namespace tercet {
 //  - The shown time is moved only as far as most of all listed machines demand: forward to a time that most have
 //    reached, or back to one that most have not passed. A machine that is not heard demands nothing.
 //    A doubt destroys nothing, so most of those that are up are enough to raise one.
-//  - The steady time follows it only once that has stood for as long as a deadline lasts. By then every deadline from
-//    before the move has passed, so no jump of any number of wall clocks ends one early.
+//  - The steady time follows only its drift, so no jump of any number of wall clocks ends a deadline early.
 //
 // A boot clock may be slewed, or leap. So a node whose steady time most machines contradict takes their times.
 // If only half do, either side may be right, and the bounds cover both. Time that most machines have not confirmed is
@@ -35,10 +34,9 @@ namespace tercet {
 // takes most of as many machines as this node, or any that it hears, remembers. A wall clock that a time daemon
 // used to keep has no vote until the daemon has synced it again.
 //
-// With features::kWallTime, values expire by it and deadlines may lie years ahead. The steady time then follows only
-// drift. A step of the clocks is a doubt, which lasts until they are set right or an operator confirms them. After a
-// stop the steady time resumes from the saved one, and the stop counts once no machine can have kept running, unless it
-// is below zero or above kMostBelievedLeap.
+// Values expire by it, and deadlines may lie years ahead. A step of the clocks is a doubt, which lasts until they are
+// set right or an operator confirms them. After a stop the steady time resumes from the saved one, and the stop counts
+// once no machine can have kept running, unless it is below zero or above kMostBelievedLeap.
 //
 // The invariants, which TimeSeeds and ConfirmationSeeds check:
 //  1. A deadline passes only once every time that may be right has reached it, and is set by the latest of them.
@@ -50,7 +48,7 @@ namespace tercet {
 //     Every node that hears of it remembers that until it is settled, across restarts too, and tells the others.
 class ClusterClock {
  public:
-  // Until features::kWallTime, no deadline is set further ahead than `longest_deadline`. `on_lead` gets how far this
+  // Machines that etcd has forgotten are awaited for `longest_deadline`. `on_lead` gets how far this
   // machine's wall clock is ahead of at least half of all listed machines, as each was last heard. One that has not
   // been heard counts as level.
   ClusterClock(Runtime& runtime, Peers& peers, const ControlLink& control, Duration longest_deadline,
@@ -153,7 +151,7 @@ class ClusterClock {
   enum class Voters : uint8_t { kAll, kUp, kAskedAnew };
 
   // Gathering votes.
-  ClockReading Answer(const AskWallClock& ask) const;
+  ClockReading Answer() const;
   void Look();
   void Poll();
   void AskWitnesses();
@@ -167,7 +165,6 @@ class ClusterClock {
   std::optional<Bounds> Count(Voters voters = Voters::kAll) const;
   Duration OwnWall() const { return WallClockAtBoot(runtime_); }
   UnixMs ToNow(Duration time) const;
-  bool guards_expiry() const;
   bool names_seconds() const;  // Of an archive.
   bool settled() const { return agreed() && !times_->resumed; }
 

@@ -18,8 +18,7 @@ bool ClusterClock::awaits_restarts() const {
 }
 
 bool ClusterClock::lacks_votes() const {
-  return ready() && guards_expiry() &&
-         (!agreed() || Dispute() > 0s || ((unwitnessed_ > 0s || Unconfirmed() > 0s) && !awaits_witnesses()));
+  return ready() && (!agreed() || Dispute() > 0s || ((unwitnessed_ > 0s || Unconfirmed() > 0s) && !awaits_witnesses()));
 }
 
 bool ClusterClock::awaits_witnesses() const {
@@ -68,7 +67,7 @@ UnixMs ClusterClock::UnsureUpTo() const {
 
 Duration ClusterClock::Doubt() const {
   const Duration lead = agreed() ? times_->shown - times_->steady : 0s;
-  return std::chrono::abs(lead) > kMostDrift && guards_expiry() ? lead : 0s;
+  return std::chrono::abs(lead) > kMostDrift ? lead : 0s;
 }
 
 Duration ClusterClock::Dispute() const {
@@ -84,7 +83,7 @@ Duration ClusterClock::Unconfirmed() const {
 Duration ClusterClock::MayLead() const { return std::max(BootClockLeap(), Unwitnessed()) - times_->dissent.reached; }
 
 Duration ClusterClock::MayHaveSlewed() const {
-  if (poller_.MachinesUp() == 1 || !guards_expiry() || !settled()) return 0s;
+  if (poller_.MachinesUp() == 1 || !settled()) return 0s;
   return std::max<Duration>((runtime_.Now() - confirmed_at_ - kConfirmedFor) / (kConfirmedFor / kError), 0s);
 }
 
@@ -95,9 +94,7 @@ Duration ClusterClock::Silence() const {
 }
 
 // The wall clock may have leapt too. Then only most machines can tell whether that time has passed.
-Duration ClusterClock::Unwitnessed() const {
-  return other_machines().empty() || !guards_expiry() ? 0s : unwitnessed_ + Silence();
-}
+Duration ClusterClock::Unwitnessed() const { return other_machines().empty() ? 0s : unwitnessed_ + Silence(); }
 
 // What the wall clock has not seen of the silence.
 Duration ClusterClock::BootClockLeap() const {
@@ -110,7 +107,7 @@ Duration ClusterClock::BootClockLeap() const {
 
 // The wall clock has been set forward, or the boot clock has missed a pause. Only another machine can tell which.
 bool ClusterClock::MayHaveStoodStill() const {
-  return !other_machines().empty() && guards_expiry() && OwnWall() - own_wall_compared_ > kError;
+  return !other_machines().empty() && OwnWall() - own_wall_compared_ > kError;
 }
 
 bool ClusterClock::KeepsUpWith(MachineId machine, const ClockReading& reading) const {

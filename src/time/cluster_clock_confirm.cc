@@ -35,7 +35,7 @@ void ClusterClock::OnTrust() {
 }
 
 bool ClusterClock::LacksConfirmation(const ClockReading& reading) const {
-  return reading.counts_confirmations && reading.confirmations < memory_.confirmations();
+  return reading.confirmations < memory_.confirmations();
 }
 
 // Its time may have been the right one, so it is no leave for the wall clocks to decide alone.

@@ -51,7 +51,7 @@ void ClusterClock::Learn(Times theirs, Duration their_wall, Duration own_wall, D
 
 // Only a time that came from the wall clocks yields. One that has kept running is moved by no other node's guess.
 bool ClusterClock::Weigh(const Times& theirs, Duration their_wall) {
-  if (!guards_expiry() || !theirs.agreed || theirs.resumed) return false;
+  if (!theirs.agreed || theirs.resumed) return false;
   const auto is_theirs = [&theirs](Duration time) { return std::chrono::abs(time - theirs.steady) <= kError; };
   if (!times_->resumed && (!times_->provisional || theirs.provisional || !is_theirs(their_wall))) return false;
   times_->steady = is_theirs(times_->shown) ? times_->shown : theirs.steady;
@@ -65,8 +65,7 @@ void ClusterClock::Begin(Voters voters) {
   if (!std::ranges::all_of(poller_.contacts(), [this](MachineId machine) { return votes_[machine].tried; })) return;
   const std::optional<Bounds> bounds = Count(voters);
   if (!bounds) return;
-  const bool agree =
-      bounds->not_passed - bounds->reached <= (voters == Voters::kAll && guards_expiry() ? kError : kSplit);
+  const bool agree = bounds->not_passed - bounds->reached <= (voters == Voters::kAll ? kError : kSplit);
   if (agreed() && !agree) return;
   UnixMs last_known = memory_.last_known();
   for (const auto& [machine, vote] : votes_) last_known = std::max(last_known, vote.last_known);

@@ -31,7 +31,7 @@ ClusterClock::Bounds ClusterClock::SteadyRange(const Vote& vote) {
 }
 
 void ClusterClock::YieldToMost() {
-  if (!settled() || !guards_expiry() || Silence() > 0s) return;
+  if (!settled() || Silence() > 0s) return;
   const auto is_fresh = [this, now = runtime_.Now()](const Vote& vote) {
     return now - vote.asked_at <= kPollEvery + kLongestRoundTrip && vote.asked_at >= silent_until_;
   };
@@ -84,7 +84,7 @@ void ClusterClock::YieldToMost() {
 // Drift and the length of a stop go on to move the steady time, so only a step is left to the machines that are up.
 // They may raise a doubt, but end none that most of all still demand.
 std::optional<ClusterClock::Bounds> ClusterClock::Demand() const {
-  const std::optional<Bounds> up = settled() && guards_expiry() ? Count(Voters::kUp) : std::nullopt;
+  const std::optional<Bounds> up = settled() ? Count(Voters::kUp) : std::nullopt;
   const std::optional<Bounds> all = Count();
   const auto steps = [this](const std::optional<Bounds>& most) {
     return most && !most->Holds(times_->steady, kMostDrift);
@@ -101,7 +101,7 @@ void ClusterClock::Steer() {
     shown = std::clamp(shown, std::min(before->reached, last_count_->reached),
                        std::max(before->not_passed, last_count_->not_passed));
     next_steady_ = std::clamp(steady, std::min(next_steady_, shown), std::max(next_steady_, shown));
-    if (runtime_.Now() - watched_since_ <= (guards_expiry() ? kSteadyLag : longest_deadline_)) return;
+    if (runtime_.Now() - watched_since_ <= kSteadyLag) return;
     if (Doubt() == 0s) steady = next_steady_;
   }
   next_steady_ = shown;

@@ -44,13 +44,8 @@ class StoredAddress : public testing::Test {
 };
 
 TEST_F(StoredAddress, IsPublishedOnTheWordOfANodeThatHasReachedIt) {
-  Report({.hears_only_addressed = true});
-  EXPECT_EQ(AddressOf(merger), rig["merge-1"].info.address);
-}
-
-TEST_F(StoredAddress, IsNotPublishedOnTheWordOfAnOlderReleaseThatHadNoMap) {
   Report({});
-  EXPECT_EQ(AddressOf(merger), Address{});
+  EXPECT_EQ(AddressOf(merger), rig["merge-1"].info.address);
 }
 
 TEST_F(StoredAddress, IsPublishedOnTheWordOfAnOlderReleaseThatAnEarlierLeaderGaveAddresses) {

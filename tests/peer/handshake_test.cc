@@ -130,7 +130,8 @@ TEST_P(Admission, AgreesOnTheNewestVersionThatBothSpeak) {
   };
   EXPECT_EQ(shake({2, 4}, {3, 6}, false), 4);
   EXPECT_EQ(shake({3, 6}, {2, 3}, false), 3);
-  EXPECT_THAT(shake({2, 3}, {4, 5}, false), FailsWith(Code::kInvalid, "upgrade the older one"));
+  EXPECT_THAT(shake({4, 5}, {2, 3}, false), FailsWith(Code::kInvalid, "upgrade the older one"));
+  EXPECT_THAT(shake({2, 3}, {4, 5}, false), FailsWith(Code::kInvalid, "stop every node and controller"));
   EXPECT_THAT(shake({1, 1}, {2, 2}, false), FailsWith(Code::kInvalid, "stop every node and controller"));
   EXPECT_FALSE(shake({2, 4}, {2, 4}, true));
 }

@@ -1,4 +1,4 @@
-foreach(release 0.1.0 0.2.0)
+foreach(release 0.1.0 0.2.0 0.4.0)
   foreach(name stopped killed)
     file(ARCHIVE_EXTRACT INPUT ${CMAKE_CURRENT_SOURCE_DIR}/${release}/${name}.tar.xz
          DESTINATION ${CMAKE_CURRENT_BINARY_DIR}/${release}

@@ -19,5 +19,3 @@ endfunction()
 
 # The last release, which `make test` rolls to today's program. What the earlier ones wrote is stored beside this file.
 earlier_release(0.5.0 c015cef66cf2a98ac9bfd74cd4e5de8cdf3c32445c3254742966545919373152)  # 128f9466
-# Only a known issue needs this one.
-earlier_release(0.4.0 cd52a6bcf16c8040096470738de4f2d16178964ca54def78278a1030fd1e9980)  # 72d5279e

@@ -1,10 +1,11 @@
-// The clusters that earlier releases left behind, in 0.1.0/ and 0.2.0/, opened by today's code.
+// The clusters that earlier releases left behind, in 0.1.0/, 0.2.0/ and 0.4.0/, opened by today's code.
 
 #include <boost/algorithm/hex.hpp>
 #include <filesystem>
 #include <fstream>
 
 #include "peer/handshake.h"
+#include "whole/harness/archive_operator.h"
 #include "whole/harness/nemesis.h"
 #include "whole/harness/script.h"
 
@@ -262,6 +263,92 @@ TEST_P(SecondRelease, RebuildsABlankControlPlane) {
 TEST_P(SecondRelease, OpensWithCrashesThroughout) { OpenWithCrashesThroughout(); }
 
 INSTANTIATE_TEST_SUITE_P(Seed, SecondRelease, testing::Range<uint64_t>(0, 6), testing::PrintToStringParamName());
+
+// What a cluster of format version 2 lacks, and gets as it is opened.
+class FromVersion2 : public SecondRelease {
+ protected:
+  nlohmann::json Setting(const std::string& name) {
+    const auto ask = [this](auto done) { cluster_.admin().Insist(control::GetSettings{}, done); };
+    return nlohmann::json::parse(cluster_.Await<std::string>(ask).value()).at(name).at("value");
+  }
+};
+
+TEST_P(FromVersion2, TheUpgradeKeepsItsSettingsAndTakesTheSafestOfThoseInDispute) {
+  cluster_.shape().settings.direct_clients = false;
+  cluster_.edit_flags = [](NodeOptions& options) {
+    options.settings.backup_copies = 1;  // Only a controller's counted.
+    options.settings.keep_versions_for = options.name == "write-2" ? 2min : 1min;
+  };
+  StartAll();
+  ExpectEveryValueRight();
+  cluster_.host("write-2").Kill();  // It counts though it is down.
+  EXPECT_THAT(cluster_.Upgrade().value(), HasSubstr("(1m on write-1, 2m on write-2). The cluster takes 2m"));
+  EXPECT_EQ(Setting("direct_clients"), true);
+  EXPECT_EQ(Setting("backup_copies"), 2);
+}
+
+TEST_P(FromVersion2, ClocksThatLeapEndNoDeadlineThatWasSetByTheTimeOfDay) {
+  for (const std::string& name : Everyone()) cluster_.host(name).SetWallClockError(365 * 24h);
+  StartAll();
+  ExpectEveryValueRight();
+  world_.RunFor(30s);
+  ExpectEveryVersionRight();
+}
+
+TEST_P(FromVersion2, ALeaseBindsItsOwners) {
+  StartAll();
+  ExpectEveryValueRight();
+  cluster_.host("control-1").Kill();
+  world_.RunFor(kOwnerLease + 1s);
+  EXPECT_NE(Client(cluster_).Run(Set("k", "v"), cluster_.OwnerOf("k")).error, "");
+}
+
+TEST_P(FromVersion2, NoWaitEndsForAnOwnerThatHasNotBeenSeenSince) {
+  for (const char* name : {"control-1", "merge-1"}) ASSERT_TRUE(Succeeded(cluster_.Start(name)));
+  for (const Role role : {Role::kWrite, Role::kWrite, Role::kMerge, Role::kBackup}) cluster_.Add(role);
+  world_.RunFor(30s);
+  EXPECT_THAT(cluster_.Salvage({.dry_run = true}).value(), HasSubstr("silent since before the cluster had leases"));
+}
+
+TEST_P(FromVersion2, AnArchiveTakesInItsFiles) {
+  StartAll();
+  ExpectEveryValueRight();
+  ArchiveOperator archive(cluster_);
+  ASSERT_TRUE(Succeeded(archive.Start()));
+  const auto rows = archive.Export(std::nullopt).value();
+  for (const auto& [key, stored] : expected_.items())
+    EXPECT_EQ(rows.contains(key) && rows.at(key).live, stored.contains("value")) << key;
+}
+
+// A folder that was put aside before the upgrade says nothing of what controllers have kept since.
+TEST_P(FromVersion2, AnOldFolderStandsInForNoLostControllerState) {
+  StartAll();
+  ExpectEveryValueRight();
+  for (const std::string& name : Everyone()) cluster_.host(name).Kill();
+  cluster_.etcd().Wipe();
+  cluster_.host("control-1").drive().Wipe();
+  cluster_.host("merge-1").drive().Restore(disks_.at("merge-1"));
+  StartAll();
+  world_.RunFor(20s);
+  EXPECT_THAT(cluster_.Status().value().dump(), HasSubstr("confirm-nodes"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Stored, FromVersion2, testing::Values(0, 1), testing::PrintToStringParamName());
+
+class ThirdVersion : public StoredCluster {
+ protected:
+  ThirdVersion() : StoredCluster("0.4.0") {}
+};
+
+TEST_P(ThirdVersion, OpensWithCrashesThroughout) { OpenWithCrashesThroughout(); }
+
+TEST_P(ThirdVersion, OpensAfterEtcdIsLost) {
+  cluster_.etcd().Wipe();
+  StartAll();
+  ExpectEveryValueRight();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, ThirdVersion, testing::Range<uint64_t>(0, 6), testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace tercet::whole::first_release_test

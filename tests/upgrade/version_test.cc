@@ -135,9 +135,14 @@ TEST_F(Versions, AfterTheUpgradeNoOldProcessGetsIn) {
   EXPECT_EQ(Read("k"), Values{"v"});
 }
 
-TEST_F(Versions, AProgramThatHasDroppedTheClustersVersionIsToldToGoOneReleaseAtATime) {
+TEST_F(Versions, AProgramThatHasDroppedTheClustersVersionSaysWhatToDoAndChangesNothing) {
+  cluster.host("merge-1").Kill();
+  const auto files = cluster.host("merge-1").drive().Save().files;
   cluster.programs["merge-1"] = Speaking({next_, next_});
-  EXPECT_THAT(cluster.Start("merge-1").error().message, HasSubstr("run the release before it"));
+  ASSERT_TRUE(Succeeded(cluster.Start("merge-1")));
+  world.RunFor(3s);
+  EXPECT_THAT(cluster.host("merge-1").halt_reason(), HasSubstr("stop every node and controller"));
+  EXPECT_EQ(cluster.host("merge-1").drive().Save().files, files);
 }
 
 TEST_F(Versions, TheVersionOutlastsAnEtcdThatGoesBackOrIsEmptied) {

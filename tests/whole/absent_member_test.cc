@@ -137,39 +137,6 @@ TEST_P(RaggedStop, EveryShardServesWithoutOneWriteNode) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RaggedStop, testing::Range<uint64_t>(0, 16));
 
-class AbsentNodeAndUpgrade : public VersionsScript {
- protected:
-  AbsentNodeAndUpgrade() : VersionsScript(Era::kBeforeUpgrade) {}
-
-  bool ServesWithoutItsOwner() {
-    const std::string owner = cluster.OwnerOf("k");
-    for (const std::string& name : cluster.Nodes()) cluster.host(name).CutPower();
-    for (const std::string& name : cluster.Nodes()) {
-      if (name != owner) Start(name);
-    }
-    const bool serves = client.Insist(Get("k"), kPromisedWait).error.empty();
-    Start(owner);
-    return serves;
-  }
-};
-
-TEST_F(AbsentNodeAndUpgrade, NoMarkIsKeptAndTheShardWaitsUntilTheUpgradeAndTheSetting) {
-  RollForward();
-  Put("k", "v");
-  EXPECT_FALSE(ServesWithoutItsOwner());
-  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
-  for (const std::string& name : cluster.Nodes())
-    EXPECT_THAT(cluster.host(name).drive().Files(),
-                testing::Each(testing::Not(testing::AnyOf("node/marks", "node/end"))));
-  ASSERT_TRUE(Succeeded(cluster.Upgrade()));
-  world.RunFor(3s);
-  EXPECT_FALSE(ServesWithoutItsOwner());
-  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
-  TrustDisks();
-  world.RunFor(3s);
-  EXPECT_TRUE(ServesWithoutItsOwner());
-}
-
 // One shard. The owner and the standby take a write that the third member misses.
 class AbsentMember : public FullStop {
  protected:

@@ -346,21 +346,5 @@ TEST_F(Archive, ABaseCopiesOnlyTheFilesThatThePlaceLacks) {
   EXPECT_THAT(archive.Export(std::nullopt).value(), SizeIs(1));
 }
 
-class ArchiveBeforeUpgrade : public VersionsScript {
- protected:
-  ArchiveBeforeUpgrade() : VersionsScript(Era::kBeforeUpgrade) {}
-};
-
-TEST_F(ArchiveBeforeUpgrade, IsRefusedAndThenTakesInTheOldFiles) {
-  ArchiveOperator archive(cluster);
-  Put("old", "v");
-  HandOver();
-  EXPECT_THAT(ErrorOf(archive.Start()), HasSubstr("tercet upgrade"));
-  RollForward();
-  ASSERT_TRUE(Succeeded(cluster.Upgrade()));
-  ASSERT_TRUE(Succeeded(archive.Start()));
-  EXPECT_TRUE(archive.Export(std::nullopt).value().contains("old"));
-}
-
 }  // namespace
 }  // namespace tercet::whole::archive_test

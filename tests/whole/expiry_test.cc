@@ -286,22 +286,5 @@ TEST_F(ExpiredSpaceAmongManyShards, IsBackWithin90SecondsThoughEveryTopAwaitsIts
   EXPECT_LT(bytes(), 480'000U);
 }
 
-class ExpiryBeforeUpgrade : public Expiry {
- protected:
-  ExpiryBeforeUpgrade() : Expiry({}, Era::kBeforeUpgrade) {}
-};
-
-TEST_F(ExpiryBeforeUpgrade, IsRefusedWithTheCure) {
-  for (const char* line : {"SET k v EX 1", "SET k v KEEPTTL", "PSETEX k 1 v", "GETEX k", "EXPIREAT k 1", "TTL k"})
-    EXPECT_THAT(Say(line), HasSubstr("tercet upgrade")) << line;
-  EXPECT_EQ(Say("GET k"), "nil");
-  RollForward();
-  ASSERT_TRUE(Succeeded(cluster.Upgrade()));
-  world.RunFor(2s);
-  EXPECT_EQ(Say("SET k v EX 1"), "OK");
-  world.RunFor(1010ms);
-  ExpectValue("k", std::nullopt);
-}
-
 }  // namespace
 }  // namespace tercet::whole::expiry_test

@@ -155,25 +155,6 @@ TEST_F(GatewayService, AClientThatComesBeforeAnyNodeIsNotClosed) {
   EXPECT_EQ(first.Call({"GET", "k"}), "v");
 }
 
-TEST(GatewayAndOldCluster, ItSaysWhatToDoAndServesOnceThatIsDone) {
-  Cluster cluster(1);
-  cluster.edit_flags = [](NodeOptions& options) { options.build.versions.newest = 2; };
-  for (const std::string& node : cluster.Nodes()) ASSERT_TRUE(Succeeded(cluster.Start(node)));
-  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
-  GatewayHost gateway(cluster);
-  PlainClient app(cluster, gateway);
-  const Instant began = cluster.world().Now();
-  EXPECT_THAT(app.Call({"GET", "k"}), testing::ContainsRegex("^-ERR .* too old for a gateway.*tercet upgrade"));
-  EXPECT_LT(cluster.world().Now() - began, 1s);
-
-  cluster.edit_flags = [](NodeOptions&) {};
-  for (const std::string& node : cluster.Nodes()) ASSERT_TRUE(Succeeded(cluster.Start(node)));
-  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
-  ASSERT_TRUE(Succeeded(cluster.Upgrade()));
-  cluster.world().RunFor(5s);
-  EXPECT_EQ(app.Call({"SET", "k", "v"}), "OK");
-}
-
 class GatewayMemory : public GatewayScript {
  protected:
   static constexpr size_t kMemoryBytes = 8 * kMiB;

@@ -490,37 +490,5 @@ TEST_F(LeaseOnKnownBoots, ABackupThatOnlyTheLeaderReachesIsNotTakenForSwitchedOf
   EXPECT_THAT(waiting, HasSubstr("backup-1 still runs"));
 }
 
-class LeaseAndUpgrade : public VersionsScript {
- protected:
-  LeaseAndUpgrade() : VersionsScript(Era::kBeforeUpgrade, {.shards = 1, .merges = 1, .backups = 1}) {}
-
-  bool ServesLongWithNoController() {
-    cluster.host("control-1").Kill();
-    world.RunFor(kOwnerLease + 1s);
-    const bool serves = Client(cluster).Run(Set("k", "v"), cluster.OwnerOf("k")).error.empty();
-    Start("control-1");
-    world.RunFor(10s);
-    return serves;
-  }
-};
-
-TEST_F(LeaseAndUpgrade, NoLeaseBindsUntilTheUpgrade) {
-  RollForward();
-  EXPECT_TRUE(ServesLongWithNoController());
-  ASSERT_TRUE(Succeeded(cluster.Upgrade()));
-  world.RunFor(1s);
-  EXPECT_FALSE(ServesLongWithNoController());
-}
-
-TEST_F(LeaseAndUpgrade, NoWaitEndsForANodeThatWasCutOffBeforeTheUpgrade) {
-  RollForward();
-  for (const std::string& node : cluster.Nodes()) cluster.host(node).Pause(true);
-  for (const Role role : {Role::kWrite, Role::kWrite, Role::kMerge, Role::kBackup}) cluster.Add(role);
-  world.RunFor(20s);
-  ASSERT_TRUE(Succeeded(cluster.Upgrade()));
-  world.RunFor(10s);
-  EXPECT_THAT(cluster.Salvage({.dry_run = true}).value(), HasSubstr("silent since before `tercet upgrade`"));
-}
-
 }  // namespace
 }  // namespace tercet::whole::lease_test

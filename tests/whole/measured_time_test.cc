@@ -7,8 +7,7 @@ namespace {
 
 class MeasuredTime : public VersionsScript {
  protected:
-  explicit MeasuredTime(const Shape& shape = {.shards = 1}, Duration keep = kKeep)
-      : VersionsScript(Era::kAfterUpgrade, shape, keep) {}
+  explicit MeasuredTime(const Shape& shape = {.shards = 1}, Duration keep = kKeep) : VersionsScript(shape, keep) {}
 
   // The key has its version for `left`, and not for much longer.
   void ExpectKeptFor(const std::string& key, Duration left, Duration slack = 15s) {
@@ -179,26 +178,6 @@ TEST_F(MeasuredTimeOnNineMachines, BlankNodesWithEarlyClocksStartFirstUnderAnEmp
   ASSERT_TRUE(Succeeded(cluster.ConfirmNodes()));
   ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
   EXPECT_FALSE(Applies(SetIfNewer("k", "late", 5)));
-}
-
-class UpgradeOfTime : public VersionsScript {
- protected:
-  UpgradeOfTime() : VersionsScript(Era::kBeforeUpgrade) {}
-};
-
-TEST_F(UpgradeOfTime, ADeadlineByTheTimeOfDayKeepsWhatWasLeftOfIt) {
-  RollForward();
-  SetAndDelete("k", 10);
-  const Instant deleted = world.Now();
-  HandOver();
-  ASSERT_TRUE(Succeeded(cluster.Upgrade()));
-  world.RunFor(2s);
-  StopAllWithClocksAt(kYear);
-  world.RunFor(deleted + life() - world.Now());
-  ExpectVersion("k", "10");
-  world.RunFor(20s);
-  ExpectVersion("k", std::nullopt);
-  EXPECT_TRUE(EveryAnswerRight(cluster));
 }
 
 }  // namespace

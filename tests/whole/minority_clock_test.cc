@@ -89,24 +89,6 @@ TEST_F(OneClockOfThree, ALeapWinsNoDisputeByAConfirmation) {
   EXPECT_EQ(Say("GET k"), "v");
 }
 
-TEST_F(OneClockOfThree, ANodeOfTheLastReleaseIsGivenNoTimeFromBeforeAStop) {
-  world.RunFor(10s);
-  for (const char* node : {"write-1", "backup-1"}) cluster.host(node).CutPower();
-  world.RunFor(1min);
-  for (const char* node : {"write-1", "backup-1"}) Start(node);
-  world.RunFor(kUntilClocksAreRead);
-
-  Runtime& runtime = world.AddHost("old").Boot();
-  Peers peers(runtime, OptionsOfCommand(runtime, kSecret));
-  const auto answer_to = [&](AskWallClock ask) {
-    const NodeId node = peers.Alias(cluster.AddressOf("write-1"));
-    return cluster.Await<ClockReading>([&](auto done) { peers.Call(node, ask, 1s, done); }).value();
-  };
-  ASSERT_TRUE(answer_to({}).resumed);
-  EXPECT_NE(answer_to({}).shown, 0U);
-  EXPECT_EQ(answer_to({.doubts_resumed = false}).shown, 0U);
-}
-
 class AMinorityOfClocks : public MovedClocks {
  protected:
   AMinorityOfClocks() : MovedClocks({.shards = 1, .writes = 1, .merges = 4}) {}

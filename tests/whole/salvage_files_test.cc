@@ -144,23 +144,6 @@ TEST_F(SalvageOfFiles, NoManifestListsALostFileForLong) {
   EXPECT_EQ(client.Insist(MGet({"{k}small", "{k}large"})).found, (Values{"kept", std::nullopt}));
 }
 
-TEST_F(SalvageOfFiles, NamesTheHoldersThatMustBeUpgradedFirst) {
-  Put("small", "kept");
-  Put("large", value = Noise(5000));
-  HandOver();
-  cluster.edit_flags = [](NodeOptions& options) { options.build.release = "0.2.0"; };
-  LoseFilesWith(value);
-  world.RunFor(20s);
-  EXPECT_THAT(Stuck(), testing::HasSubstr("upgrade merge-1 and backup-1"));
-  EXPECT_THAT(cluster.Salvage({.accept_loss = true}).value(), testing::HasSubstr("that a salvage can't give"));
-  cluster.edit_flags = [](NodeOptions& options) { options.build.release = "0.3.0"; };
-  StartAll(holders);
-  world.RunFor(5s);
-  EXPECT_EQ(world.counter("log.salvaged"), 0);
-  SalvageOnceStuck();
-  EXPECT_EQ(Read("small"), Values{"kept"});
-}
-
 TEST_F(SalvageOfFiles, ATableThatIsCutShortEverywhereIsGivenUp) {
   Put("k", value = Noise(100));
   HandOver();

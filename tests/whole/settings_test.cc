@@ -10,8 +10,8 @@ using testing::HasSubstr;
 
 class SharedSettings : public VersionsScript {
  protected:
-  explicit SharedSettings(Era era = Era::kAfterUpgrade, Duration keep = kKeep)
-      : VersionsScript(era, {.writes = 3, .merges = 1, .backups = 2, .controllers = 2}, keep) {}
+  explicit SharedSettings(Duration keep = kKeep)
+      : VersionsScript({.writes = 3, .merges = 1, .backups = 2, .controllers = 2}, keep) {}
 
   json Get(const std::string& name) {
     const auto ask = [this](auto done) { cluster.admin().Insist(control::GetSettings{}, done); };
@@ -124,41 +124,6 @@ TEST_F(SharedSettings, WhatIsNotTheClustersOrOutOfRangeIsRefused) {
   EXPECT_THAT(cluster.Configure("cache_bytes", kGiB).error().message, HasSubstr("--set cache_bytes=1GiB"));
   EXPECT_FALSE(cluster.Configure("backup_copies", 0));
   EXPECT_FALSE(cluster.Configure("colour", 1));
-}
-
-class SettingsOfAnEarlierRelease : public SharedSettings {
- protected:
-  SettingsOfAnEarlierRelease() : SharedSettings(Era::kBeforeUpgrade) {}
-};
-
-TEST_F(SettingsOfAnEarlierRelease, TheUpgradeKeepsThem) {
-  cluster.shape().settings.direct_clients = false;
-  cluster.shape().settings.backup_copies = 1;
-  StartAll(cluster.controllers());
-  cluster.shape().settings.backup_copies = 2;  // Only a controller's counted.
-  RollForward();
-  EXPECT_THAT(Keep(2min).error().message, HasSubstr("tercet upgrade"));
-  EXPECT_EQ(cluster.Upgrade().value(), "The cluster is now at version 5.");
-  EXPECT_EQ(Get("direct_clients").at("value"), true);
-  EXPECT_EQ(Get("backup_copies").at("value"), 1);
-  ExpectKeptFor(kKeep);
-}
-
-TEST_F(SettingsOfAnEarlierRelease, TheUpgradeTakesTheSafestAndSaysSo) {
-  RollForward();
-  Give("write-2", 2min);
-  Give("write-3", 0s);
-  StartAll({"write-2", "write-3"});
-  cluster.shape().settings.least_zones = 1;
-  Start("control-1");
-  world.RunFor(20s);
-  cluster.host("write-2").Kill();  // It counts though it is down.
-  const std::string said = cluster.Upgrade().value();
-  EXPECT_THAT(said, HasSubstr("keep_versions_for (0 on write-3, 1m on write-1, 2m on write-2). The cluster takes 2m"));
-  EXPECT_THAT(said, HasSubstr("disagree on least_zones"));
-  EXPECT_EQ(Get("least_zones").at("value"), 2);
-  Start("write-2");
-  ExpectKeptFor(2min);
 }
 
 }  // namespace

@@ -1,61 +1,26 @@
-// The cluster's clock, as seen through the deadlines that go by it until `tercet upgrade`.
+// The cluster's clock as it is first agreed after a stop, seen through a key that expires.
 
-#include "whole/harness/versions_script.h"
+#include "whole/harness/expiry_script.h"
 
 namespace tercet::whole::time_of_day_test {
 namespace {
 
-class VersionsByTheDay : public VersionsScript {
+class ByTheDay : public Expiry {
  protected:
-  VersionsByTheDay() : VersionsScript(Era::kBeforeUpgrade) {}
+  using Expiry::Expiry;
+
+  bool TrySetForALife(const std::string& key) {
+    return client.Insist(Expiring(Set(key, "v"), kKeep), 3s).error.empty();
+  }
+  void SetForALife(const std::string& key) { ASSERT_EQ(client.Insist(Expiring(Set(key, "v"), kKeep)).error, ""); }
+  // An owner that does not know the time may refuse to say.
+  void ExpectNotExpired(const std::string& key) { EXPECT_NE(client.Insist(Get(key), 3s).found, Values{std::nullopt}); }
 };
 
-TEST_F(VersionsByTheDay, TheLoggedTimeNeverFalls) {
-  SetAndDelete("k", 10);
-  StopAllWithClocksAt(kYear);
-  ExpectVersion("k", std::nullopt);
-  StopAllWithClocksAt(0s);
-  ExpectVersion("k", std::nullopt);
-
-  // It does not stand still for the year, either.
-  SetAndDelete("k", 5);
-  world.RunFor(life() - 1s);
-  ExpectVersion("k", "5");
-  world.RunFor(life() / 10);
-  ExpectVersion("k", std::nullopt);
-}
-
-TEST_F(VersionsByTheDay, ANewOwnerLearnsTheTimeFromTheManifest) {
-  const auto stall_merges = [this] {
-    for (const char* merger : {"merge-1", "merge-2"}) cluster.host(merger).StallPool(Pool::kMerge, true);
-  };
-  stall_merges();
-  SetAndDelete("k", 10);
-  HandOver();
-  StopAllWithClocksAt(kYear, stall_merges);
-  // This puts a stamp in a run with entries.
-  SetAndDelete("other", 10);
-  HandOver();
-  StopAllWithClocksAt(0s, stall_merges);
-  cluster.host(cluster.OwnerOf("k")).Kill();
-  EXPECT_TRUE(Applies(SetIfNewer("k", "again", 1)));
-}
-
-TEST_F(VersionsByTheDay, TimeCatchesUpAfterALongStop) {
-  SetAndDelete("old", 10);
-  world.RunFor(kKeep / 2);
-  SetAndDelete("k", 10);
-  StopAllFor(life() - kKeep / 2);
-  ExpectVersion("old", std::nullopt);
-  ExpectVersion("k", "10");
-  EXPECT_TRUE(EveryAnswerRight(cluster));
-}
-
 // The log's three machines are fewer than half.
-class VersionsOnSevenMachines : public VersionsScript {
+class TimeOnSevenMachines : public ByTheDay {
  protected:
-  VersionsOnSevenMachines()
-      : VersionsScript(Era::kBeforeUpgrade, {.shards = 1, .writes = 2, .merges = 4, .backups = 1}) {}
+  TimeOnSevenMachines() : ByTheDay({.shards = 1, .writes = 2, .merges = 4, .backups = 1}) {}
 
   void RestartOnlyTheLogWithTwoClocksAt(Duration error) {
     for (const std::string& node : cluster.Nodes()) cluster.host(node).CutPower();
@@ -70,41 +35,42 @@ class VersionsOnSevenMachines : public VersionsScript {
   }
 };
 
-TEST_F(VersionsOnSevenMachines, TwoEarlyClocksThatStartFirstEndNoDeadline) {
-  SetAndDelete("k", 10);
+TEST_F(TimeOnSevenMachines, TwoEarlyClocksThatStartFirstEndNoDeadline) {
+  SetForALife("k");
   RestartOnlyTheLogWithTwoClocksAt(kYear);
-  EXPECT_FALSE(Applies(SetIfNewer("k", "late", 5)));
+  ExpectNotExpired("k");
   StartTheRest();
-  ExpectVersion("k", "10");
+  ExpectValue("k", "v");
   world.RunFor(life());
-  ExpectVersion("k", std::nullopt);
+  ExpectValue("k", std::nullopt);
 }
 
-TEST_F(VersionsOnSevenMachines, TwoLateClocksThatStartFirstSetNoEarlyDeadline) {
+TEST_F(TimeOnSevenMachines, TwoLateClocksThatStartFirstSetNoEarlyDeadline) {
   RestartOnlyTheLogWithTwoClocksAt(-kYear);
-  SetAndDelete("k", 10);
+  const bool taken = TrySetForALife("k");
   StartTheRest();
-  EXPECT_FALSE(Applies(SetIfNewer("k", "late", 5)));
+  if (!taken) SetForALife("k");
+  ExpectValue("k", "v");
 }
 
-TEST_F(VersionsOnSevenMachines, ARestartDuringAPartitionDoesNotHandTheTimeToTwoClocks) {
+TEST_F(TimeOnSevenMachines, ARestartDuringAPartitionDoesNotHandTheTimeToTwoClocks) {
   SetClocks({"write-1", "write-2"}, kYear);
-  SetAndDelete("k", 10);
+  SetForALife("k");
   for (const char* node : {"merge-1", "merge-2", "merge-3", "merge-4"}) cluster.host(node).Pause(true);
   for (const char* node : {"write-1", "write-2"}) {
     Start(node);
     world.RunFor(3s);
   }
-  EXPECT_FALSE(Applies(SetIfNewer("k", "late", 5)));
+  ExpectNotExpired("k");
 }
 
 // Six merge nodes join a cluster of three. Most of them hold nothing, so no epoch names them.
-class VersionsAfterGrowth : public VersionsScript {
+class TimeAfterGrowth : public ByTheDay {
  protected:
-  VersionsAfterGrowth() : VersionsScript(Era::kBeforeUpgrade, {.shards = 1, .writes = 2, .merges = 1, .backups = 0}) {}
+  TimeAfterGrowth() : ByTheDay({.shards = 1, .writes = 2, .merges = 1, .backups = 0}) {}
 
   void SetUp() override {
-    VersionsScript::SetUp();
+    ByTheDay::SetUp();
     world.RunFor(70s);  // The founders forget their list of each other.
     etcd_of_three = cluster.etcd().Snapshot();
     for (int added = 0; added < 6; ++added) cluster.Add(Role::kMerge);
@@ -131,9 +97,9 @@ class VersionsAfterGrowth : public VersionsScript {
     ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
   }
   void ExpectKeptAndThenForgotten() {
-    EXPECT_FALSE(Applies(SetIfNewer("k", "late", 5)));
+    EXPECT_EQ(Read("k"), Values{"v"});
     world.RunFor(life());
-    ExpectVersion("k", std::nullopt);
+    ExpectValue("k", std::nullopt);
   }
   // The log's machines and one more: most of those that etcd can list, and a minority of the nine.
   std::vector<std::string> FourWithTheLog() {
@@ -144,15 +110,15 @@ class VersionsAfterGrowth : public VersionsScript {
     return nodes;
   }
   void ExpectThatTimePasses() {
-    SetAndDelete("k", 10);
+    SetForALife("k");
     ExpectKeptAndThenForgotten();
   }
 
   sim::FakeEtcd::Image etcd_of_three;
 };
 
-TEST_F(VersionsAfterGrowth, TwoEarlyClocksEndNoDeadlineWhileEtcdIsRebuilt) {
-  SetAndDelete("k", 10);
+TEST_F(TimeAfterGrowth, TwoEarlyClocksEndNoDeadlineWhileEtcdIsRebuilt) {
+  SetForALife("k");
   HandOver();
   StopAllAndSetEtcdTo({});
   StartWithClocksAt({"merge-6", "merge-7"}, kYear);
@@ -160,8 +126,8 @@ TEST_F(VersionsAfterGrowth, TwoEarlyClocksEndNoDeadlineWhileEtcdIsRebuilt) {
   ExpectKeptAndThenForgotten();
 }
 
-TEST_F(VersionsAfterGrowth, NodesWithBlankDisksLearnFromAnotherHowManyMachinesThereAre) {
-  SetAndDelete("k", 10);
+TEST_F(TimeAfterGrowth, NodesWithBlankDisksLearnFromAnotherHowManyMachinesThereAre) {
+  SetForALife("k");
   HandOver();
   StopAllAndSetEtcdTo({});
   for (const char* node : {"merge-5", "merge-6"}) Wipe(node);
@@ -170,37 +136,37 @@ TEST_F(VersionsAfterGrowth, NodesWithBlankDisksLearnFromAnotherHowManyMachinesTh
   ExpectKeptAndThenForgotten();
 }
 
-TEST_F(VersionsAfterGrowth, EarlyClocksEndNoDeadlineUnderAnEtcdOfTheSmallerCluster) {
-  SetAndDelete("k", 10);
+TEST_F(TimeAfterGrowth, EarlyClocksEndNoDeadlineUnderAnEtcdOfTheSmallerCluster) {
+  SetForALife("k");
   const std::vector<std::string> first = FourWithTheLog();
   StopAllAndSetEtcdTo(etcd_of_three);
   StartWithClocksAt(first, kYear);
-  EXPECT_FALSE(Applies(SetIfNewer("k", "late", 5)));
+  ExpectNotExpired("k");
   StartTheRest();
   ExpectKeptAndThenForgotten();
 }
 
-TEST_F(VersionsAfterGrowth, LateClocksSetNoEarlyDeadlineUnderAnEtcdOfTheSmallerCluster) {
+TEST_F(TimeAfterGrowth, LateClocksSetNoEarlyDeadlineUnderAnEtcdOfTheSmallerCluster) {
   const std::vector<std::string> first = FourWithTheLog();
   StopAllAndSetEtcdTo(etcd_of_three);
   StartWithClocksAt(first, -kYear);
-  SetAndDelete("k", 10);
+  const bool taken = TrySetForALife("k");
   for (const std::string& node : cluster.Nodes()) cluster.host(node).CutPower();
   for (const std::string& node : cluster.Nodes()) Start(node);
   ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
-  EXPECT_FALSE(Applies(SetIfNewer("k", "late", 5)));
+  if (!taken) SetForALife("k");
+  ExpectValue("k", "v");
 }
 
-TEST_F(VersionsAfterGrowth, TheTimeIsAgreedInTheEndThoughForgottenMachinesNeverReturn) {
+TEST_F(TimeAfterGrowth, TheTimeIsAgreedInTheEndThoughForgottenMachinesNeverReturn) {
   const std::vector<std::string> left = FourWithTheLog();
   StopAllAndSetEtcdTo({});
   StartWithClocksAt(left, 0s);
   world.RunFor(life());
-  SetAndDelete("k", 10);
-  EXPECT_EQ(world.counter("time.deadline_left_open"), 0);
+  SetForALife("k");
 }
 
-TEST_F(VersionsAfterGrowth, MachinesThatAreRemovedWhileTheTimeIsUnknownAreNotWaitedFor) {
+TEST_F(TimeAfterGrowth, MachinesThatAreRemovedWhileTheTimeIsUnknownAreNotWaitedFor) {
   const std::vector<std::string> left = FourWithTheLog();
   StopAllAndSetEtcdTo(cluster.etcd().Snapshot());
   StartWithClocksAt(left, 0s);
@@ -213,7 +179,7 @@ TEST_F(VersionsAfterGrowth, MachinesThatAreRemovedWhileTheTimeIsUnknownAreNotWai
   ExpectThatTimePasses();
 }
 
-TEST_F(VersionsAfterGrowth, AClusterThatHasShrunkAgreesAtOnceAfterAStop) {
+TEST_F(TimeAfterGrowth, AClusterThatHasShrunkAgreesAtOnceAfterAStop) {
   for (const std::string& node : cluster.Nodes(Role::kMerge)) {
     if (node != "merge-1" && node != "merge-2") {
       ASSERT_TRUE(Succeeded(cluster.Remove(node)));
@@ -225,27 +191,26 @@ TEST_F(VersionsAfterGrowth, AClusterThatHasShrunkAgreesAtOnceAfterAStop) {
 }
 
 // More machines than a node has contacts.
-class VersionsOnFortyMachines : public VersionsScript {
+class TimeOnFortyMachines : public ByTheDay {
  protected:
-  VersionsOnFortyMachines()
-      : VersionsScript(Era::kBeforeUpgrade, {.shards = 1, .writes = 2, .merges = 36, .backups = 2}) {}
+  TimeOnFortyMachines() : ByTheDay({.shards = 1, .writes = 2, .merges = 36, .backups = 2}) {}
 };
 
-TEST_F(VersionsOnFortyMachines, NineteenWrongClocksChangeNothing) {
+TEST_F(TimeOnFortyMachines, NineteenWrongClocksChangeNothing) {
   std::vector<std::string> wrong = {"write-1", "write-2", "backup-1", "backup-2", cluster.MergerOf("k")};
   for (const std::string& node : cluster.Nodes()) {
     if (wrong.size() < 19 && !Contains(wrong, node)) wrong.push_back(node);
   }
   for (const Duration error : {kYear, -kYear}) {
-    SetAndDelete("running", 10);
+    SetForALife("running");
     SetClocks(wrong, error);
-    ExpectVersion("running", "10");
+    ExpectValue("running", "v");
     StopAllFor(1s);
-    SetAndDelete("restarted", 10);
-    ExpectVersion("running", "10");
+    SetForALife("restarted");
+    ExpectValue("running", "v");
     world.RunFor(life());
-    ExpectVersion("running", std::nullopt);
-    ExpectVersion("restarted", std::nullopt);
+    ExpectValue("running", std::nullopt);
+    ExpectValue("restarted", std::nullopt);
   }
 }
 

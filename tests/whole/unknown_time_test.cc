@@ -12,7 +12,7 @@ using testing::Not;
 // All six machines have stopped, and only the three of the shard's log are back.
 class UnknownTime : public VersionsScript {
  protected:
-  UnknownTime() : VersionsScript(Era::kAfterUpgrade, {.shards = 1}, 7 * 24h) {}
+  UnknownTime() : VersionsScript({.shards = 1}, 7 * 24h) {}
 
   void SetUp() override {
     VersionsScript::SetUp();
@@ -78,7 +78,7 @@ struct Freeze {
 
 class FrozenOwner : public VersionsScript, public testing::WithParamInterface<Freeze> {
  protected:
-  FrozenOwner() : VersionsScript(Era::kAfterUpgrade, {.writes = GetParam().write_nodes}) {}
+  FrozenOwner() : VersionsScript({.writes = GetParam().write_nodes}) {}
 };
 
 // A virtual machine's clocks may stand still while it is paused.
@@ -122,7 +122,7 @@ INSTANTIATE_TEST_SUITE_P(, FrozenOwner,
 
 class SilentWitness : public VersionsScript {
  protected:
-  SilentWitness() : VersionsScript(Era::kAfterUpgrade, {.writes = 1}) {}
+  SilentWitness() : VersionsScript({.writes = 1}) {}
 };
 
 TEST_F(SilentWitness, DelaysADeadlineOnlyBrieflyAndNoWritePassesIt) {

@@ -3,16 +3,9 @@
 namespace tercet::whole::versions_test {
 namespace {
 
-class Versions : public testing::WithParamInterface<Era>, public VersionsScript {
- protected:
-  Versions() : VersionsScript(GetParam()) {}
-};
+class Versions : public VersionsScript {};
 
-INSTANTIATE_TEST_SUITE_P(, Versions, testing::Values(Era::kBeforeUpgrade, Era::kAfterUpgrade), [](const auto& test) {
-  return test.param == Era::kBeforeUpgrade ? "BeforeUpgrade" : "AfterUpgrade";
-});
-
-TEST_P(Versions, ALateMessageDoesNotBringADeletedKeyBack) {
+TEST_F(Versions, ALateMessageDoesNotBringADeletedKeyBack) {
   SetAndDelete("k", 10);
   for (int round = 0; round < 3; ++round, HandOver()) {
     EXPECT_FALSE(Applies(SetIfNewer("k", "late", 9)));
@@ -24,7 +17,7 @@ TEST_P(Versions, ALateMessageDoesNotBringADeletedKeyBack) {
   EXPECT_TRUE(EveryAnswerRight(cluster));
 }
 
-TEST_P(Versions, ALateMessageDoesNotOverwriteACorrection) {
+TEST_F(Versions, ALateMessageDoesNotOverwriteACorrection) {
   ASSERT_TRUE(Applies(SetIfNewer("k", "wrong", 10)));
   HandOver();
   ASSERT_TRUE(Applies(SetIfEqual("k", "right", "wrong")));
@@ -32,7 +25,7 @@ TEST_P(Versions, ALateMessageDoesNotOverwriteACorrection) {
   EXPECT_EQ(Read("k"), Values{"right"});
 }
 
-TEST_P(Versions, EveryCopyForgetsAtTheDeadlineAndNotBefore) {
+TEST_F(Versions, EveryCopyForgetsAtTheDeadlineAndNotBefore) {
   SetAndDelete("k", 10);
   const Instant deleted = world.Now();
   ASSERT_TRUE(Applies(SetIfNewer("kept", "v", 7)));
@@ -47,7 +40,7 @@ TEST_P(Versions, EveryCopyForgetsAtTheDeadlineAndNotBefore) {
   EXPECT_TRUE(EveryAnswerRight(cluster));
 }
 
-TEST_P(Versions, AReadOrAWriteLogsTheTimeOnWhichItDepends) {
+TEST_F(Versions, AReadOrAWriteLogsTheTimeOnWhichItDepends) {
   SetAndDelete("read", 10);
   const Instant deleted = world.Now();
   world.RunFor(5s);
@@ -62,7 +55,7 @@ TEST_P(Versions, AReadOrAWriteLogsTheTimeOnWhichItDepends) {
   ExpectVersion("written", std::nullopt);
 }
 
-TEST_P(Versions, MergesDropThemInTheEndThoughNobodyAsks) {
+TEST_F(Versions, MergesDropThemInTheEndThoughNobodyAsks) {
   SetAndDelete("k", 10);
   world.RunFor(kKeep / 2);
   const uint64_t merges = world.counter("deep.merges_started");
@@ -74,14 +67,14 @@ TEST_P(Versions, MergesDropThemInTheEndThoughNobodyAsks) {
   ExpectVersion("k", std::nullopt);
 }
 
-TEST_P(Versions, AKeyThatNeverHadOneLeavesNothingBehind) {
+TEST_F(Versions, AKeyThatNeverHadOneLeavesNothingBehind) {
   Put("k", "v");
   ASSERT_EQ(client.Insist(Del({"k"})).number, 1);
   world.RunFor(20s);
   EXPECT_EQ(DeepFiles(), 0);
 }
 
-TEST_P(Versions, HalfOfTheClocksCanNeitherHastenNorDelayIt) {
+TEST_F(Versions, HalfOfTheClocksCanNeitherHastenNorDelayIt) {
   const std::string owner = cluster.OwnerOf("k");
   const std::vector<std::string> wrong = {owner, "backup-1", "backup-2"};
   for (const Duration error : {kYear, -kYear}) {
@@ -96,7 +89,7 @@ TEST_P(Versions, HalfOfTheClocksCanNeitherHastenNorDelayIt) {
   EXPECT_TRUE(EveryAnswerRight(cluster));
 }
 
-TEST_P(Versions, AJumpOfEveryClockAndBackEndsNoDeadlineEarly) {
+TEST_F(Versions, AJumpOfEveryClockAndBackEndsNoDeadlineEarly) {
   for (const Duration error : {kYear, -kYear}) {
     SetAndDelete("before", 10);
     SetClocks(cluster.Nodes(), error);
@@ -114,7 +107,7 @@ TEST_P(Versions, AJumpOfEveryClockAndBackEndsNoDeadlineEarly) {
   EXPECT_TRUE(EveryAnswerRight(cluster));
 }
 
-TEST_P(Versions, AJumpThatLastsIsFollowedOnceTheOlderDeadlinesHavePassed) {
+TEST_F(Versions, AJumpThatLastsIsFollowedOnceTheOlderDeadlinesHavePassed) {
   SetAndDelete("before", 10);
   SetClocks(cluster.Nodes(), kYear);
   SetAndDelete("after", 10);
@@ -127,7 +120,7 @@ TEST_P(Versions, AJumpThatLastsIsFollowedOnceTheOlderDeadlinesHavePassed) {
   EXPECT_TRUE(EveryAnswerRight(cluster));
 }
 
-TEST_P(Versions, NodesThatRestartDuringAJumpTakeTheTimeFromOneThatRuns) {
+TEST_F(Versions, NodesThatRestartDuringAJumpTakeTheTimeFromOneThatRuns) {
   SetAndDelete("k", 10);
   SetClocks(cluster.Nodes(), kYear);
   std::vector<std::string> restarted = cluster.Nodes();
@@ -138,7 +131,7 @@ TEST_P(Versions, NodesThatRestartDuringAJumpTakeTheTimeFromOneThatRuns) {
   EXPECT_FALSE(Applies(SetIfNewer("k", "late", 5)));
 }
 
-TEST_P(Versions, ASlowCommitDoesNotShortenTheTime) {
+TEST_F(Versions, ASlowCommitDoesNotShortenTheTime) {
   ASSERT_TRUE(Applies(SetIfNewer("k", "v", 10)));
   const std::vector<std::string> members = Names(cluster.PlacementOf("k").members);
   for (const std::string& member : members) cluster.host(member).StallPool(Pool::kLog, true);
@@ -151,7 +144,7 @@ TEST_P(Versions, ASlowCommitDoesNotShortenTheTime) {
   ExpectVersion("k", "10");
 }
 
-TEST_P(Versions, NoneIsShownPastItsDeadlineBecauseTheOwnerIsSlow) {
+TEST_F(Versions, NoneIsShownPastItsDeadlineBecauseTheOwnerIsSlow) {
   SetAndDelete("k", 10);
   SetAndDelete("other", 10);
   world.RunFor(life() - 100ms);
@@ -163,7 +156,7 @@ TEST_P(Versions, NoneIsShownPastItsDeadlineBecauseTheOwnerIsSlow) {
   EXPECT_NE(client.Run(GetVersion("k"), cluster.OwnerOf("k")).found, Values{"10"});
 }
 
-TEST_P(Versions, AnEvenSplitAtTheStartForgetsNothingEarly) {
+TEST_F(Versions, AnEvenSplitAtTheStartForgetsNothingEarly) {
   const std::vector<std::string> wrong = {"write-1", "write-2", "merge-1"};
   SetClocks(wrong, -kYear);
   StopAllFor(1s);
@@ -174,7 +167,7 @@ TEST_P(Versions, AnEvenSplitAtTheStartForgetsNothingEarly) {
   ExpectVersion("k", std::nullopt);
 }
 
-TEST_P(Versions, ANewerMessageNeedsNoLookupThoughOneClockIsYearsAhead) {
+TEST_F(Versions, ANewerMessageNeedsNoLookupThoughOneClockIsYearsAhead) {
   const auto key = [](int meter) { return "{m" + std::to_string(meter) + "}:kwh"; };
   for (int meter = 0; meter < 100; ++meter)
     ASSERT_TRUE(Applies(SetIfNewer(key(meter), "v", meter == 0 ? 1U << 30 : 100)));
@@ -191,7 +184,7 @@ TEST_P(Versions, ANewerMessageNeedsNoLookupThoughOneClockIsYearsAhead) {
   EXPECT_TRUE(Applies(SetIfNewer(key(98), "v", 101)));
 }
 
-TEST_P(Versions, AnIdleShardLogsTheTimeOnlyWhileADeadlineIsPending) {
+TEST_F(Versions, AnIdleShardLogsTheTimeOnlyWhileADeadlineIsPending) {
   Put("k", "v");
   world.RunFor(20s);
   EXPECT_EQ(world.counter("time.stamps"), 0);

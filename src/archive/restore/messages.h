@@ -29,7 +29,7 @@ enum class SourceEnd : uint8_t {
   kUnknown,  // The follower or the standby is of an earlier release, and can't tell.
   kOpen,     // To a take-over, only a follower of release 0.5.0 says so.
   kDemoted,  // And the shard has every write before that.
-  kDeaf,     // It is open, and lacks features::kSiteFences or has overruled this standby's fence.
+  kDeaf,     // It is open, and is before format version 4 or has overruled this standby's fence.
   kUneven,   // The shard can't get the archived writes of some of its sources, as another is behind.
   // These answer a take-over, and require features::kSourceLease.
   kLeaseEnded,   // And the shard has all that was archived.
@@ -139,7 +139,7 @@ struct Apply {
   uint64_t rest = 0;      // Unless zero, the entries are part of a rest of this many bytes, and `last` is false.
 };
 
-// From a write node to a backup. Requires features::kSiteFences.
+// From a write node to a backup.
 struct AskFences {
   static constexpr std::string_view kName = "restore.fences";
   struct Reply {

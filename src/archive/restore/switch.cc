@@ -253,8 +253,7 @@ void Switch::Close(const Shift& shift, Callback<Result<Logged>> done) {
       return !again || shard.recalled != shift.recalls;
     });
     if (due.empty()) {
-      // An earlier owner's clock may have been a second ahead.
-      Logged logged{.second = (now / kSecondMs + 2) * kSecondMs};
+      Logged logged;
       for (const ShardState& state : *states) logged.rounds += state.restoration.round;
       return done(logged);
     }

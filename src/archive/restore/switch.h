@@ -23,10 +23,9 @@ class Switch {
   // `done` gets a report for the operator. For kSwitch, a demoted cluster's archive must have got its Recall.
   void Promote(Promotion promotion, Callback<Result<std::string>> done);
 
-  // By these, status shows that the archive has got a change, and every write before it.
+  // By this, status shows that the archive has got a change, and every write before it.
   struct Logged {
     uint64_t rounds = 0;  // The sum over all shards.
-    UnixMs second = 0;    // For a cluster without features::kSiteFences.
   };
   void Demote(Callback<Result<Logged>> done) { Close({.to = Stage::kDemoted}, std::move(done)); }
   // Takes a demotion back, and leaves the cluster closed.

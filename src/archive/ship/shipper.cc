@@ -275,12 +275,11 @@ void Shipper::ShipLog() {
   if (foreign_ || !MayBegin(Job::kLog)) return;
   if (!outgoing_) CutLog();
   if (!outgoing_) return;
-  const auto write = [object = outgoing_, self = parts_.peers.self().node,
-                      heeds = features::kSiteFences.In(parts_.version())](const Repository& place) {
+  const auto write = [object = outgoing_, self = parts_.peers.self().node](const Repository& place) {
     return place.CheckLabel()
         .and_then([&] { return place.WriteLog(object->name, object->contents, object->bodies); })
         .map([&] {
-          std::ignore = place.WriteReceipt(self, {object->name, object->contents.sections.front(), heeds});
+          std::ignore = place.WriteReceipt(self, {object->name, object->contents.sections.front(), true});
         });
   };
   Begin(Job::kLog, write, [this](const Result<>& written) {
@@ -347,7 +346,7 @@ void Shipper::PublishBases() {
     const auto info = WriterOf(shard, base.info.chain.id)->Complete(base.info, parts_.order.base_every_ms);
     if (!info) continue;
     base.info = infos.emplace_back(*info);
-    base.awaits_mark = Marks();
+    base.awaits_mark = true;
     bases.push_back(base);
   }
   if (bases.empty()) return;
@@ -370,8 +369,6 @@ void Shipper::PublishBases() {
     }
   });
 }
-
-bool Shipper::Marks() const { return features::kArchiveMarks.In(parts_.version()); }
 
 void Shipper::AuditIfDue() {
   if (!MayBegin(Job::kAudit)) return;
@@ -422,9 +419,9 @@ void Shipper::TakeSnapshot() {
   }
   if (!cut_) return CutSnapshot();
   if (checked_draft_) {
-    const auto write = [id = cut_->snapshot.id, draft = checked_draft_, marked = Marks(), purges = purges_,
+    const auto write = [id = cut_->snapshot.id, draft = checked_draft_, purges = purges_,
                         nonce = static_cast<uint32_t>(parts_.runtime.Random())](const Repository& place) {
-      return WriteSnapshot(place, id, *draft, marked, purges, nonce);
+      return WriteSnapshot(place, id, *draft, purges, nonce);
     };
     return Begin(Job::kSnapshot, write, [this](const Result<>& written) {
       // A place that is full must be swept.
@@ -435,8 +432,8 @@ void Shipper::TakeSnapshot() {
     });
   }
   if (draft_check_) return;
-  const auto draft = [run = run(), cut = *cut_, marked = Marks(), purges = purges_](const Repository& place) {
-    return DraftSnapshot(place, run, cut, marked, purges);
+  const auto draft = [run = run(), cut = *cut_, purges = purges_](const Repository& place) {
+    return DraftSnapshot(place, run, cut, purges);
   };
   Begin(Job::kSnapshot, draft, [this](const Result<std::optional<Snapshot>>& drafted) {
     if (!drafted) return OnSnapshotFailed(drafted.error());

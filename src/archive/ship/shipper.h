@@ -91,7 +91,6 @@ class Shipper {
   void CutLog();
   std::shared_ptr<BaseUpload> ChooseBase();
   void PublishBases();
-  bool Marks() const;
   void AuditIfDue();
   void OnAudited(const std::vector<Claim>& claims, const Findings& findings);
   void TakeSnapshot();

@@ -121,7 +121,7 @@ Result<> CheckBasesFollowPurges(const Snapshot& snapshot, const KnownPurges& pur
   return {};
 }
 
-Result<std::optional<Snapshot>> DraftSnapshot(const Repository& place, uint64_t run, const Cut& cut, bool marked,
+Result<std::optional<Snapshot>> DraftSnapshot(const Repository& place, uint64_t run, const Cut& cut,
                                               const KnownPurges& purges) {
   std::vector<ShardId> shards(cut.positions.size());
   std::iota(shards.begin(), shards.end(), ShardId{0});
@@ -134,11 +134,7 @@ Result<std::optional<Snapshot>> DraftSnapshot(const Repository& place, uint64_t 
     // A salvage after the cut may have given up some of what it has.
     if (chain.run != run || chain.salvaged > cut.positions[shard].epoch) return NoBase(shard);
     if (found->second.end.section.end.index < cut.positions[shard].index) return std::nullopt;
-    if (!PrecedesPurge(found->second.base.info, purges)) continue;
-    if (marked) return std::nullopt;
-    return Fail(Code::kUnavailable,
-                "the snapshot waits for bases from after the last purge. If that lasts, restart the controllers "
-                "with this release");
+    if (PrecedesPurge(found->second.base.info, purges)) return std::nullopt;
   }
   const Result<> based = place.ForEach(shards.size(), [&](size_t shard) {
     return StepBack(place, chain_tips->at(shards[shard]), cut.positions[shard]);
@@ -158,12 +154,12 @@ Result<std::optional<Snapshot>> DraftSnapshot(const Repository& place, uint64_t 
   return CheckBasesFollowPurges(snapshot, purges).map([&] { return std::optional(std::move(snapshot)); });
 }
 
-Result<> WriteSnapshot(const Repository& place, const std::string& id, Snapshot snapshot, bool marked,
-                       const KnownPurges& purges, uint32_t nonce) {
+Result<> WriteSnapshot(const Repository& place, const std::string& id, Snapshot snapshot, const KnownPurges& purges,
+                       uint32_t nonce) {
   if (Result<> clean = LeaveOutPurgedLog(place, snapshot, purges, nonce); !clean) return clean;
   const Result<> written =
       place.WriteSnapshot(id, snapshot).and_then([&] { return CheckBasesRemain(place, snapshot); }).and_then([&] {
-        return marked ? place.WriteMark(id, snapshot) : Result<>();
+        return place.WriteMark(id, snapshot);
       });
   if (written) return {};
   return place.RemoveWithMark(SnapshotPath(id)).and_then([&]() -> Result<> { return Fail(written.error()); });

@@ -24,12 +24,12 @@ Result<> CheckBasesFollowPurges(const Snapshot& snapshot, const KnownPurges& pur
 
 // Chooses the snapshot's bases. Gives nothing if the place has yet to get the log up to the cut, or the bases that
 // follow a purge. Blocks. Fails with kStale if no base of the run leads to the cut, so that it takes a later one.
-Result<std::optional<Snapshot>> DraftSnapshot(const Repository& place, uint64_t run, const Cut& cut, bool marked,
+Result<std::optional<Snapshot>> DraftSnapshot(const Repository& place, uint64_t run, const Cut& cut,
                                               const KnownPurges& purges);
 
 // Writes a draft that has been checked. What it needs of a log object from before a purge is copied, under a name that
 // the random `nonce` sets apart. Blocks. Fails with kStale if something that it needs has gone.
-Result<> WriteSnapshot(const Repository& place, const std::string& id, Snapshot snapshot, bool marked,
-                       const KnownPurges& purges, uint32_t nonce);
+Result<> WriteSnapshot(const Repository& place, const std::string& id, Snapshot snapshot, const KnownPurges& purges,
+                       uint32_t nonce);
 
 }  // namespace tercet::archive

@@ -12,7 +12,7 @@ namespace tercet::control {
 
 inline Result<> CheckCanArchive(uint64_t cluster_id, Version version) {
   if (cluster_id == 0) return Fail(Code::kInvalid, "there is no cluster yet: see `tercet status`");
-  if (features::kArchive.In(version)) return {};
+  if (version >= ThisBuild().versions.oldest) return {};
   return Fail(Code::kInvalid, "the cluster can't archive yet: run `tercet upgrade` first");
 }
 

@@ -330,7 +330,7 @@ Result<AdminReply> Archivist::Handle(const StopArchive& request) {
 
 // A shard that does not serve may be the only one that is closed.
 void Archivist::NoteClosure() {
-  if (!features::kSiteFences.In(context_.upgrader.Settled()) || context_.shards.all().empty()) return;
+  if (context_.shards.all().empty()) return;
   ArchiveOrder next = order();
   next.site_closed = std::ranges::any_of(context_.shards.all(), [this](const Shard& shard) {
     return shard.serving() != nullptr ? shard.serving()->closure != Closure::kNone : order().site_closed;
@@ -378,13 +378,6 @@ void Archivist::FinishCheck() {
   Change(next);
 }
 
-// The time grows, so that each shard gets only a few bases however long the others take.
-void Archivist::Hurry(ArchiveOrder& order) const {
-  if (!order.snapshot_due || order.snapshot != hurried_for_) return;
-  const uint64_t waited_ms = (context_.runtime.Now() - hurried_since_) / 1ms;
-  order.base_every_ms = std::min(order.base_every_ms, kSecondMs + waited_ms / 2);
-}
-
 void Archivist::NoteTime(const ArchiveReport& report) {
   if (report.now == 0) return;
   if (report.era > era_) lags_from_ = report.now - std::min(report.now, progress_.slowest.second != 0 ? LagMs() : 0);
@@ -407,12 +400,8 @@ void Archivist::OnCheckIn(const CheckIn& check_in, CheckInReply& reply) {
   if (check_in.node.role == Role::kBackup) reports_[check_in.node.process.node] = report;
   heard_a_node_ |= check_in.cluster_id != 0 && check_in.cluster_id == context_.cluster.cluster_id;
   NoteTime(report);
-  if (report.awaits_bases == order().snapshot && std::exchange(hurried_for_, order().snapshot) != order().snapshot)
-    hurried_since_ = context_.runtime.Now();
-  const bool lazy = check_in.node.role == Role::kBackup && !features::kArchiveMarks.In(check_in.build.versions.newest);
   if (const auto& news = check_in.archive; news && check_in.cluster_id == context_.cluster.cluster_id) {
-    const bool may_be_hurried = lazy && news->order.snapshot_due;
-    if (news->order.revision > order().revision && !may_be_hurried) {
+    if (news->order.revision > order().revision) {
       Adopt(news->order);
       in_force_ = order();
     }
@@ -426,7 +415,6 @@ void Archivist::OnCheckIn(const CheckIn& check_in, CheckInReply& reply) {
   if (in_force_.revision != 0)
     reply.archive = {in_force_, progress_.until != 0 ? progress_.until : progress_.inherited_until, progress_.cut_off,
                      progress_.until != 0 ? progress_.slowest : progress_.inherited_slowest, progress_.told_chains};
-  if (reply.archive && lazy) Hurry(reply.archive->order);
   if (!order().on() || report.run != order().run) return;
   const Instant now = context_.runtime.Now();
   for (ArchivedShard shard : report.shards) {

@@ -78,9 +78,6 @@ class Archivist : public Operation {
   std::string DescribeSnapshotProgress() const;
   AdminReply Waiting(const std::string& state) const;
   void AdvanceSnapshot();
-  // A backup of release 0.4.0 writes a base only when it is due, so it is told of a shorter time while a snapshot
-  // waits.
-  void Hurry(ArchiveOrder& order) const;
   void FinishCheck();
   std::vector<ShardLease> ShardLeases() const;
   void ChangeLease(const LeaseOrder& lease);
@@ -110,8 +107,6 @@ class Archivist : public Operation {
   std::map<NodeId, ArchiveReport> reports_;  // The last of each backup.
   bool heard_a_node_ = false;                // Of this cluster, and so of any order that it has.
   Progress progress_;
-  uint64_t hurried_for_ = 0;  // As ArchiveReport::awaits_bases.
-  Instant hurried_since_;
 };
 
 }  // namespace tercet::control

@@ -6,8 +6,6 @@
 #include <map>
 #include <nlohmann/json.hpp>
 
-#include "cluster/features.h"
-
 namespace tercet::control {
 namespace {
 
@@ -57,11 +55,11 @@ Json Describe(const Setting& setting, const SharedSetting* decided, const std::v
 Configurator::Configurator(Runtime& runtime, const Parts& parts, const Settings& own, ClusterRecord& cluster)
     : runtime_(runtime), parts_(parts), own_(own), cluster_(cluster) {}
 
-// A node of release 0.3.0 does not say what it was given.
+// The record of a node that last ran an earlier release may not say what it was given.
 std::vector<Opinion> Configurator::Opinions() const {
   std::vector<Opinion> opinions;
   for (const auto& [id, node] : parts_.members.roster().nodes()) {
-    if (features::kClusterSettings.In(node.record.build.versions.newest))
+    if (node.record.build.versions.newest >= ThisBuild().versions.oldest)
       opinions.push_back({node.info().name, node.info().role, node.record.given});
   }
   std::ranges::sort(opinions, {}, &Opinion::who);
@@ -76,7 +74,6 @@ std::vector<Opinion> Configurator::Opinions() const {
 }
 
 std::string Configurator::Complete(ClusterRecord& cluster, Origin origin) const {
-  if (!features::kClusterSettings.In(cluster.version)) return "";
   const std::vector<Opinion> opinions = Opinions();
   std::string disputes;
   for (const Setting& setting : AllSettings()) {
@@ -144,11 +141,6 @@ Result<AdminReply> Configurator::Handle(const ChangeSetting& request) {
   if (!setting->shared) {
     return Fail(Code::kInvalid, fmt::format("each node has its own {}: restart the nodes one at a time with --set {}",
                                             request.name, assignment));
-  }
-  if (!features::kClusterSettings.In(cluster_.version)) {
-    const bool by_flag = setting->shared->former_source != Setting::Source::kAlwaysTrue;
-    return Fail(Code::kInvalid, "the cluster has no settings of its own yet: run `tercet upgrade` first" +
-                                    (by_flag ? ", or restart its processes with --set " + assignment : ""));
   }
   if (const std::optional<ShardId> shard = FindUnreadyForLowering(request))
     return AdminReply{.text = fmt::format("waiting for shard {} to serve, and to log the present value", *shard)};

@@ -1,12 +1,10 @@
 #include "control/admin/emptier.h"
 
-#include "cluster/features.h"
 #include "cluster/purge.h"
 
 namespace tercet::control {
 namespace {
 
-constexpr features::Feature kEmptying{4};
 constexpr Duration kEmptyingTimeout = 2s;
 // A node keeps its log for up to 30 s if the archive lags. One whose disk fails must still be removable.
 constexpr Duration kPatience = 40s;
@@ -40,7 +38,7 @@ Emptier::State Emptier::Advance(const Node& node, Duration archive_lag) {
     attempt.began = now;
     return State::kAwaitsArchive;
   }
-  if (!kEmptying.In(node.record.build.versions.newest)) return State::kUnable;
+  if (!node.record.build.versions.NewestSharedWith(ThisBuild().versions)) return State::kUnable;
   if (attempt.empty) return State::kEmpty;
   if (now - attempt.began > kPatience) return State::kUnable;
   if (!std::exchange(attempt.asking, true)) {

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "cluster/features.h"
-
 namespace tercet::control {
 namespace {
 
@@ -54,7 +52,6 @@ Result<AdminReply> Purger::Handle(const Purge& request) {
   const Version version = context_.upgrader.Settled();
   if (!heard_nodes_ || cluster.cluster_id == 0 || !cluster.knows_all_nodes || version != cluster.version)
     return AdminReply{.text = Run().progress};
-  if (!features::kPurge.In(version)) return Fail(Code::kInvalid, "a purge needs `tercet upgrade` first");
   if (cluster.lacks_lists) {
     const std::vector<std::string> unheard = context_.leases.UnheardControllers();
     if (unheard.empty()) return AdminReply{.text = Run().progress};

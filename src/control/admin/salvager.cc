@@ -153,7 +153,7 @@ Result<AdminReply> Salvager::Advance(const StatusInput& status_input, const Salv
     });
   }
   const std::vector<ShardId> ids = ShardsAt(SalvageCost::kMayLoseWrites, order.stuck);
-  if (leases_.InForce(status_input.version) && !ids.empty()) {
+  if (!ids.empty()) {
     // Its return may end the wait before its shards could open.
     if (const auto node = Newcomer(shards_, order.counted_on); node && order.stage == Order::Stage::kWaiting)
       return CalledOff(fmt::format("{} has come up, which may make it needless", status_input.roster.NameOf(*node)));

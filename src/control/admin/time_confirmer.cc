@@ -40,7 +40,6 @@ void TimeConfirmer::ReadClocks(const StatusInput& status_input) {
 
 // Each round of readings is judged once.
 bool TimeConfirmer::ClocksAreBelieved(const StatusInput& status_input) {
-  if (!features::kWallTime.In(context_.cluster.version)) return true;
   if (!readings_ || context_.runtime.Now() - readings_->asked_at > 3 * ClusterClock::kError) ReadClocks(status_input);
   if (readings_->unanswered > 0) return false;
   const std::unique_ptr<Readings> readings = std::exchange(readings_, nullptr);

@@ -8,6 +8,7 @@ namespace tercet::control {
 namespace {
 
 constexpr size_t kMostNamed = 10;
+constexpr const char* kAwaitsOldFolder = "the cluster is from an earlier release: start the nodes that have its data";
 
 }  // namespace
 
@@ -37,12 +38,15 @@ Version Upgrader::Attainable() const {
 }
 
 void Upgrader::Open() {
-  settled_ = cluster_.version;
-  if (cluster_.version == 0) Raise(own_.oldest);
+  if (!Outdated()) settled_ = cluster_.version;
+}
+
+void Upgrader::CatchUp() {
+  if (Outdated()) Raise(own_.oldest);
 }
 
 Version Upgrader::Settled() {
-  if (settled_ != cluster_.version && metadata_store_.Stored(ClusterKey())) settled_ = cluster_.version;
+  if (settled_ != cluster_.version && !Outdated() && metadata_store_.Stored(ClusterKey())) settled_ = cluster_.version;
   return settled_;
 }
 
@@ -59,7 +63,8 @@ Result<> Upgrader::CheckSpoken(const Build& build) const {
 }
 
 std::optional<CheckInReply> Upgrader::Admit(const CheckIn& check_in) {
-  if (cluster_.cluster_id != 0 && check_in.cluster_id == cluster_.cluster_id && check_in.version > cluster_.version) {
+  if (cluster_.cluster_id != 0 && check_in.cluster_id == cluster_.cluster_id && check_in.version > cluster_.version &&
+      check_in.version >= own_.oldest) {
     if (!own_.Has(check_in.version)) {
       return CheckInReply{
           .redirect =
@@ -69,6 +74,7 @@ std::optional<CheckInReply> Upgrader::Admit(const CheckIn& check_in) {
     }
     Raise(check_in.version);
   }
+  if (Outdated()) return CheckInReply{.redirect = Redirect{.why = kAwaitsOldFolder}};
   const Result<> spoken = CheckSpoken(check_in.build);
   if (spoken) return std::nullopt;
   runtime_.Count("control.version_refused");
@@ -89,6 +95,7 @@ Result<Admittance> Upgrader::OnAskEntry(const AskEntry& ask) {
 
 Result<AdminReply> Upgrader::Upgrade() {
   if (cluster_.cluster_id == 0) return Fail(Code::kInvalid, "there is no cluster yet: see `tercet status`");
+  if (Outdated()) return Fail(Code::kInvalid, kAwaitsOldFolder);
   if (Settled() != cluster_.version) return AdminReply{.text = "waiting for etcd"};
   if (const auto disputes = std::exchange(upgrading_, std::nullopt)) {
     return AdminReply{.finished = true,

@@ -19,9 +19,13 @@ class Upgrader {
 
   // The newest version that every listed node and every running controller speaks.
   Version Attainable() const;
-  // To be called once `cluster` is known. One that comes from 0.1.0 gets this program's oldest version.
+  // To be called once `cluster` is known.
   void Open();
-  // What nodes may go by. Zero until Open's work is in etcd.
+  // Whether the cluster is known, and has a version below those that this program speaks. Nothing may serve then.
+  bool Outdated() const { return cluster_.cluster_id != 0 && cluster_.version < own_.oldest; }
+  // Gives such a cluster this program's oldest version. Requires: no node of the old program runs.
+  void CatchUp();
+  // What nodes may go by. Zero until etcd has a version that this program speaks.
   Version Settled();
 
   // Gives the reply that keeps the node out, if there is cause. A node also tells of a rise that etcd has lost.

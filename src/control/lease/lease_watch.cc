@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "cluster/features.h"
-
 namespace tercet::control {
 namespace {
 
@@ -64,13 +62,9 @@ std::vector<NodeInfo> LeaseWatch::NodeList() const {
   return nodes;
 }
 
-bool LeaseWatch::InForce(Version version) const {
-  return features::kOwnerLease.In(version) || (version != 0 && !began_blank_);
-}
-
-bool LeaseWatch::AwaitsList(Version version) const {
+bool LeaseWatch::AwaitsList() const {
   const auto tried = [](const auto& entry) { return entry.second.tried; };
-  return began_blank_ && InForce(version) && !std::ranges::all_of(colleagues_, tried);
+  return began_blank_ && !std::ranges::all_of(colleagues_, tried);
 }
 
 std::vector<std::string> LeaseWatch::UnheardControllers() const {
@@ -146,7 +140,7 @@ const OrderBook& LeaseWatch::KeptOrders() const {
 }
 
 bool LeaseWatch::SharesOrders() const {
-  if (!remembers_ || !InForce(parts_.cluster.version)) return false;
+  if (!remembers_) return false;
   if (KeptOrders() != parts_.roster.orders()) return true;
   const auto behind = [this](const auto& entry) {
     const Colleague& colleague = entry.second;
@@ -299,7 +293,7 @@ void LeaseWatch::AddSilent(const Process& process, const std::string& name, cons
   Instant renewed = renewal != renewals_.end() ? renewal->second.at : began_;
   std::string obstacle;
   if (listed && !names_lease_granters && node->info().role == Role::kWrite)
-    obstacle = fmt::format("{} has been silent since before `tercet upgrade`, so no lease binds it", name);
+    obstacle = fmt::format("{} has been silent since before the cluster had leases, so no lease binds it", name);
   for (const LeaseGranters& lease_granters :
        names_lease_granters ? std::vector<LeaseGranters>{node->record.lease_granters} : known) {
     const std::optional<Instant> voted = LastMajority(process, lease_granters);

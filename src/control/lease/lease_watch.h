@@ -45,11 +45,8 @@ class LeaseWatch {
   // With each report of a process that is admitted. Returns the process that this one shows to have ended.
   std::optional<Process> NoteProcess(const CheckIn& check_in);
 
-  // Whether the cluster has leases. One that is rebuilt from blank nodes has lost its version, but not the controller
-  // state.
-  bool InForce(Version version) const;
   // Whether this leader came with no list of nodes, and another controller may yet give it one.
-  bool AwaitsList(Version version) const;
+  bool AwaitsList() const;
   // Whether each controller that nodes name has answered this leader once.
   bool HasHeardAllControllers() const { return !colleagues_.empty() && UnheardControllers().empty(); }
   std::vector<std::string> UnheardControllers() const;

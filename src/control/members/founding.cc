@@ -37,8 +37,6 @@ Founding DecideFounding(const Hearing& hearing, const Roster& roster, const Clus
         std::ranges::max_element(votes, {}, [](auto& vote) { return vote.second; })->first;
     return {.step = Founding::Step::kRebuild, .cluster_id = cluster_id, .shard_count = shard_count};
   }
-  if (!hearing.at_the_door.empty())
-    return {.why = "nodes with data of release 0.1.0 run release 0.2.0, which can't rebuild etcd: upgrade them"};
   if (std::string why = WhyUnplaceable(model); !why.empty()) return {.why = std::move(why)};
   if (!hearing.order) {
     return {.why = "no cluster is known: start the nodes that have its data, or run `tercet create` for a new one"};

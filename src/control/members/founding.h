@@ -28,7 +28,7 @@ struct Founding {
 // What a leader has heard, beside its nodes' reports.
 struct Hearing {
   std::optional<ClusterRecord> remembered;  // By the controller's own folder.
-  std::map<NodeId, AskEntry> at_the_door;   // Nodes on folders of release 0.1.0, which do not report yet.
+  std::map<NodeId, AskEntry> at_the_door;   // Nodes on folders of an earlier release, which do not report yet.
   Duration quiet{};                         // Since a node last arrived.
   bool succeeds = false;                    // An earlier leader may have given nodes an id.
   std::optional<Founding::Order> order;

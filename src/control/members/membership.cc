@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "cluster/features.h"
 #include "cluster/trial.h"
 #include "control/placement/absence.h"
 #include "control/placement/rest.h"
@@ -57,15 +56,13 @@ bool Membership::Placed(NodeId node, Incarnation run) const {
 
 void Membership::OnReport(Node& node, const CheckIn& check_in) {
   const bool leaves = check_in.report.leaving && !node.report.leaving;
-  // By then it has tried each neighbour of the last leader's map, and suspects those that it could not dial.
-  const bool first_since_last_leader = !node.reported() && check_in.map_version.term != 0;
   if (!node.reported() && node.info().role != Role::kWrite && check_in.report.deep.deep_bytes == 0)
     model_.NoteEmptyDisk(node.id());
   node.Take(check_in, runtime_.Now());
   addresses_.OnReport(node);
   detector_.NoteStalls(node.id(), check_in.report.load.vitals.stalls);
   detector_.OnReport(node.id(), check_in.hears, check_in.report.suspects);
-  if (check_in.hears_only_addressed || first_since_last_leader) detector_.Locate(check_in.hears);
+  detector_.Locate(check_in.hears);
   assessor_.OnReport(node.id(), check_in.report);
   if (const uint64_t rate = slow_node_detector().Of(node.id()).trial_bytes_per_second)
     peers_.Send(node.id(), LinkTrial{rate});
@@ -77,9 +74,9 @@ void Membership::SetDraining(NodeId id, bool draining) {
   Refresh(Of(id));
 }
 
-void Membership::TakeOrders(const OrderBook& orders, Version version) {
+void Membership::TakeOrders(const OrderBook& orders) {
   for (const NodeId id : roster_.TakeOrders(orders)) OnChanged(id);
-  if (features::kNumberedDrains.In(version)) roster_.NumberDrains();
+  roster_.NumberDrains();
 }
 
 void Membership::Remove(NodeId id, bool emptied) {

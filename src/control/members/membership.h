@@ -45,7 +45,7 @@ class Membership {
 
   void SetDraining(NodeId id, bool draining);
   void NoteDrainCommand(NodeId id, uint64_t command) { roster_.NoteDrainCommand(id, command); }
-  void TakeOrders(const OrderBook& orders, Version version);
+  void TakeOrders(const OrderBook& orders);
   void Remove(NodeId id, bool emptied);
   void RecallRemoval(const NodeInfo& info);
   void ConfirmErased(const OrderBook::Entry& folder) { roster_.ConfirmErased(folder); }

@@ -76,13 +76,8 @@ void ReachabilityPoll::Ask(NodeId id, Voter& voter) {
   voter.asking = true;
   voter.asked_at = runtime_.Now();
   const NodeId link = peers_.Alias(voter.address, kOwnLink);
-  peers_.Call(link, AskAllegiance{}, kAnswerTimeout, spell_.Bind([this, id, link](const Result<Allegiance>& answer) {
-    if (answer || answer.error().code != Code::kInvalid) return OnAnswer(id, answer);
-    // It does not know the question. That may be the node, on release 0.2.0, or any other process.
-    peers_.Call(link, Probe{}, kAnswerTimeout, spell_.Bind([this, id](const Result<Process>& found) {
-      OnAnswer(id, found.map([](const Process& process) { return Allegiance{process.node}; }));
-    }));
-  }));
+  peers_.Call(link, AskAllegiance{}, kAnswerTimeout,
+              spell_.Bind([this, id](const Result<Allegiance>& answer) { OnAnswer(id, answer); }));
 }
 
 void ReachabilityPoll::OnAnswer(NodeId id, const Result<Allegiance>& answer) {

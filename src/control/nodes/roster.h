@@ -91,7 +91,7 @@ class Roster {
   void NoteDrainCommand(NodeId id, uint64_t command);
   // Adds another copy of the orders. Returns the nodes whose drains that has begun or ended.
   std::vector<NodeId> TakeOrders(const OrderBook& orders);
-  // Once no controller of an older release can lead, which would begin and end drains without the book.
+  // Enters the drains that an earlier release began without the book.
   void NumberDrains();
   // Its running process, if any, can't come back. A fresh start under its name can.
   void Remove(NodeId id, bool emptied);

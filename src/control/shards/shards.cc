@@ -174,7 +174,7 @@ bool Shards::OnReport(const Process& from, const ShardReport& report) {
   Shard& shard = shards_[report.shard];
   const Shard::Heard heard = shard.Hear(from, report, detector_->RepeatedStall(from.node), runtime_.Now());
   if (heard.news) Request(report.shard);
-  // An owner of release 0.4.0 does not know the setting.
+  // The owner may not have heard that the setting is off.
   if (shard.of_proposal) shard.of_proposal->report.needs_no_operator &= TrustsDisks(publisher_.map().settings);
   if (shard.serving() != nullptr && model_.NoteFiles(report.shard, FilesOf(shard))) {
     shard.repaired_for = 0;

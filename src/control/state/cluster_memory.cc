@@ -72,9 +72,9 @@ void ClusterMemory::Judge(const Records& records) {
     Merge(settings_, records.cluster->settings);
     shown_settings_ = records.cluster->settings;
   }
-  // Until it has left release 0.1.0, that program must still be able to read this folder.
+  // Until the cluster has left its earlier release, that program must still be able to read this folder.
   const bool used = HoldsActiveCluster(records) || (records.cluster && records.cluster->has_served);
-  if (verdict && used && records.cluster->version != 0) Remember(*records.cluster);
+  if (verdict && used && records.cluster->version >= ThisBuild().versions.oldest) Remember(*records.cluster);
   KeepSettings();
   if (!verdict && (verdict_ || verdict_.error().message != verdict.error().message)) {
     runtime_.Count("control.foreign_etcd");

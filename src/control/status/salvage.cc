@@ -21,29 +21,8 @@ SalvageCost CostOf(const StatusInput& status_input, const Shard& shard) {
   return shard.needs() == Waiver::kSilence ? SalvageCost::kLosesNothing : SalvageCost::kMayLoseWrites;
 }
 
-// A later owner's salvage lists a lost file of values with a size of zero, which these would look for for ever.
-std::vector<std::string> HoldersToUpgrade(const StatusInput& status_input, const Shard& shard) {
-  const auto runs_release_2 = [&](const Process& process) {
-    const Node* node = status_input.roster.Find(process.node);
-    return node != nullptr && status_input.model.Runs(process) && node->record.build.release == "0.2.0";
-  };
-  std::vector<std::string> names;
-  if (!shard.record.active || shard.record.proposal || runs_release_2(shard.record.active->owner())) return names;
-  for (const Process& holder : shard.record.active->Holders()) {
-    if (runs_release_2(holder)) names.push_back(status_input.roster.NameOf(holder.node));
-  }
-  return names;
-}
-
 StuckShard Describe(const StatusInput& status_input, ShardId id, std::string cause) {
-  const Shard& shard = status_input.shards.all()[id];
-  StuckShard stuck{id, std::move(cause), CostOf(status_input, shard)};
-  const std::vector<std::string> outdated = HoldersToUpgrade(status_input, shard);
-  if (stuck.cost != SalvageCost::kMayLoseWrites || outdated.empty()) return stuck;
-  stuck.cause +=
-      fmt::format(". Before a salvage can free it, upgrade {} from release 0.2.0", fmt::join(outdated, " and "));
-  stuck.cost = SalvageCost::kWouldNotHelp;
-  return stuck;
+  return {id, std::move(cause), CostOf(status_input, status_input.shards.all()[id])};
 }
 
 std::string AtStake(const Shard& shard) {
@@ -99,8 +78,7 @@ std::vector<ShardId> ShardsAt(SalvageCost cost, const std::vector<StuckShard>& s
 
 LeaseWait LeaseWaitFor(const StatusInput& status_input, const std::vector<StuckShard>& stuck) {
   const std::vector<ShardId> ids = ShardsAt(SalvageCost::kMayLoseWrites, stuck);
-  return ids.empty() || !status_input.leases.InForce(status_input.version) ? LeaseWait{}
-                                                                           : status_input.leases.WaitFor(ids);
+  return ids.empty() ? LeaseWait{} : status_input.leases.WaitFor(ids);
 }
 
 std::string DescribeLeaseWait(const LeaseWait& wait) {

@@ -63,7 +63,6 @@ void WatermarkGossip::FindRecipients() {
 }
 
 Duration WatermarkGossip::Send() {
-  if (!context_.marks.in_use()) return {};
   FindRecipients();
   int messages = 0;
   for (auto& [process, recipient] : recipients_) {

@@ -3,7 +3,6 @@
 #include <set>
 
 #include "base/codec.h"
-#include "cluster/features.h"
 #include "log/protocol/succession.h"
 #include "runtime/damage.h"
 #include "runtime/small_file.h"
@@ -33,8 +32,6 @@ std::vector<ShardCommit> WatermarkStore::Recover() {
   forget_at_ = marks_.size() + kSpareMarks;
   return saved_.commits;
 }
-
-bool WatermarkStore::in_use() const { return features::kSyncWatermarks.In(identity_.version); }
 
 bool WatermarkStore::Note(const std::vector<SyncWatermark>& marks) {
   bool news = false;
@@ -92,7 +89,7 @@ void WatermarkStore::ForgetUnplaced() {
 }
 
 Duration WatermarkStore::Save() {
-  if (saving_ || !in_use()) return {};
+  if (saving_) return {};
   ForgetUnplaced();
   SavedMarks content{.commits = commits_()};
   for (const auto& [incarnation, mark] : marks_) content.marks.push_back(mark);
@@ -100,10 +97,7 @@ Duration WatermarkStore::Save() {
   saving_ = true;
   std::string bytes = Encode(content);
   runtime_.Compute(
-      Pool::kCopy,
-      [&disk = runtime_.disk(), bytes = std::move(bytes), spare = features::kMarksSpare.In(identity_.version)] {
-        return spare ? kFile.Write(disk, bytes) : WriteSmallFile(disk, kFile.folder, kFile.name, kFile.version, bytes);
-      },
+      Pool::kCopy, [&disk = runtime_.disk(), bytes = std::move(bytes)] { return kFile.Write(disk, bytes); },
       life_.Bind([this, content = std::move(content)](const Result<>& saved) mutable {
         saving_ = false;
         if (!saved) return ReportDiskError(runtime_, saved.error());

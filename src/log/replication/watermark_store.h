@@ -35,8 +35,6 @@ class WatermarkStore {
 
   // Blocks. Returns the commits that were saved.
   std::vector<ShardCommit> Recover();
-  // Whether the cluster's version allows marks.
-  bool in_use() const;
 
   // Returns whether any was news.
   bool Note(const std::vector<SyncWatermark>& marks);

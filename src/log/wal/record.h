@@ -19,7 +19,7 @@ enum class RecordKind : uint16_t {
   kInstall,  // A Checkpoint.
   kMemory,   // A ShardMemory. It is one node's own, and no part of the shard's log.
   kPacked,   // Only in headers: kWrites as its size, in four bytes, and an LZ4 block.
-  kSecond,   // See log/wal/second.h. Requires features::kArchive.
+  kSecond,   // See log/wal/second.h.
 };
 
 struct RecordHeader {
@@ -27,7 +27,7 @@ struct RecordHeader {
   uint32_t body_bytes = 0;
   ShardId shard = 0;
   RecordKind kind = RecordKind::kWrites;
-  // If it is 1, the body begins with the size of its receipts, as a varint, and those. Requires features::kReceipts.
+  // If it is 1, the body begins with the size of its receipts, as a varint, and those.
   uint16_t has_receipts = 0;
   Epoch epoch;
   LogIndex index = 0;

@@ -1,7 +1,6 @@
 #include "node/roles/write_node.h"
 
 #include "base/slot.h"
-#include "cluster/features.h"
 #include "shard/common/messages.h"
 #include "shard/common/recall.h"
 #include "shard/common/timely_read.h"
@@ -264,7 +263,6 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
   }
   void OnSealing(ShardId shard) override { Of(shard).OnSealing(); }
   void PrepareMove(ShardId shard, NodeId owner, Task done) override {
-    if (!features::kShortenLog.In(node_.control.version())) return done();
     node_.peers.Call(owner, ShortenLog{shard}, ShortenLog::kLongest,
                      [done = std::move(done)](const Result<ShortenLog::Reply>&) mutable { done(); });
   }

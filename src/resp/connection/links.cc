@@ -32,7 +32,6 @@ void Links::Open(std::unique_ptr<Stream> stream, std::string_view encoded_greeti
   if (map_.shards.empty()) return stream->Write("-CLUSTERDOWN this node has not yet heard from a controller\r\n");
   if (map_.Find(context_.options.self) == nullptr)
     return stream->Write("-CLUSTERDOWN this node has been removed from the cluster\r\n");
-  if (!context_.options.serves_gateways()) return stream->Write("-TOOOLD it has not been through `tercet upgrade`\r\n");
   const Verdict verdict = Check(greeting->login);
   if (!verdict.permit) return Greet(*stream, verdict);
   stream->Trust();

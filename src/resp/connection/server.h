@@ -23,7 +23,6 @@ class RespServer {
     std::shared_ptr<const auth::Users> users = std::make_shared<auth::Users>();
     bool tls = false;  // Whether the cluster's ports speak it.
     Duration request_timeout = Settings().request_timeout;
-    std::function<bool()> serves_gateways = [] { return true; };
     std::function<bool()> serves_direct_clients = [] { return true; };
   };
 

@@ -51,7 +51,7 @@ struct NodeContext {
   }
   void OnVersion() const {
     for (const auto& store : stores) {
-      if (features::kRunLabels.In(control.version())) store->LabelRuns();
+      store->LabelRuns();
       if (features::kStemLists.In(control.version())) store->ListStems();
     }
   }

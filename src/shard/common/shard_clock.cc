@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "cluster/features.h"
 
 namespace tercet {
 namespace {
@@ -28,14 +27,11 @@ Duration VersionLife(const Settings& settings) {
 
 std::optional<TimeOfDay> TimeOfDayAt(const NodeContext& node) {
   if (node.map().shards.empty()) return TimeOfDay();
-  if (!features::kWallTime.In(node.control.version())) return std::nullopt;
   const std::optional<UnixMs> latest = node.clock.Latest();
   if (!latest || !node.clock.agreed()) return TimeOfDay();
   return TimeOfDay{std::min(node.clock.Earliest(), *latest), *latest,
                    InMs(std::chrono::abs(node.clock.Doubt()) + node.clock.Dispute() + node.clock.Unconfirmed())};
 }
-
-bool ShardClock::measured() const { return features::kMeasuredTime.In(node_.control.version()); }
 
 void ShardClock::Start(const ShardTime& logged) {
   if (started()) return;
@@ -76,7 +72,6 @@ void ShardClock::AdvanceMarks() {
 }
 
 uint64_t ShardClock::KeepsMs() {
-  if (!features::kWallTime.In(node_.control.version())) return 0;
   const uint64_t unmarked = std::max(owed_ms_, InMs(VersionLife(node_.settings)));
   if (marks_.empty()) return unmarked;
   const ClockSample& last = marks_.back();
@@ -102,7 +97,7 @@ std::vector<ClockSample> ShardClock::MarksUpTo(UnixMs measured) const {
 
 // A millisecond counts once it is over, since a deadline may have been set at the very end of another.
 UnixMs ShardClock::Wall() const {
-  if (wall_held_ || !features::kWallTime.In(node_.control.version())) return LoggedWall();
+  if (wall_held_) return LoggedWall();
   return std::max(LoggedWall() + 1, node_.clock.Earliest()) - 1;
 }
 
@@ -111,10 +106,6 @@ UnixMs ShardClock::Now() {
   const Instant now = node_.runtime.Now();
   if (running_) gained_ += std::min<Duration>(now - read_at_, kLongestStep);
   read_at_ = now;
-  if (const UnixMs day = measured() ? 0 : node_.clock.Earliest(); day > base_ + InMs(gained_)) {
-    base_ = day;
-    gained_ = 0s;
-  }
   return base_ + InMs(gained_);
 }
 
@@ -122,12 +113,7 @@ UnixMs ShardClock::NewDeadline() {
   TERCET_CHECK(started());
   const Duration life = VersionLife(node_.settings);
   if (life == 0s) return Now();
-  const std::optional<UnixMs> day = measured() ? 0 : node_.clock.Latest();
-  if (!day) {
-    node_.runtime.Count("time.deadline_left_open");
-    return kNever;
-  }
-  const UnixMs deadline = std::max(*day, Now()) + InMs(life);
+  const UnixMs deadline = Now() + InMs(life);
   NoteDeadline(deadline);
   return deadline;
 }

@@ -24,8 +24,6 @@ inline bool AwaitsSecond(const NodeContext& node) {
 // Keys that are gone forget their versions by the measured time. In each epoch it starts
 // from the last stamp in the log, and gains only what the owner measures while the log commits. So it never runs ahead
 // of the clock that set a deadline, whatever any wall clock shows.
-//
-// Until features::kMeasuredTime, the next owner may be one that logs the time of day. Then this keeps up with that.
 class ShardClock {
  public:
   static constexpr UnixMs kNever = UINT64_MAX;
@@ -36,7 +34,7 @@ class ShardClock {
   ShardClock(NodeContext& node, const ShardTime& stamped) : node_(node), stamped_(stamped) {}
 
   // Whether writes need not wait for the time of day.
-  bool ready() const { return (measured() || node_.clock.ready()) && !AwaitsSecond(node_); }
+  bool ready() const { return !AwaitsSecond(node_); }
   // Does nothing if it has started. Requires: `logged` is the shard's time after all that has committed.
   void Start(const ShardTime& logged);
   bool started() const { return started_at_.has_value(); }
@@ -47,7 +45,7 @@ class ShardClock {
 
   // The measured time. Zero until it has started.
   UnixMs Now();
-  // The time of day. It falls with the cluster's clock, but never below LoggedWall. Zero until features::kWallTime.
+  // The time of day. It falls with the cluster's clock, but never below LoggedWall.
   UnixMs Wall() const;
   // The time of day at the end of the log, once it has started. A new deadline up to this would have passed already.
   UnixMs LoggedWall() const { return std::max({logged_wall_, stamped_.wall, stamped_.forgotten}); }
@@ -71,7 +69,6 @@ class ShardClock {
   UnixMs NextStamp(UnixMs stamped) const;
 
  private:
-  bool measured() const;
   void AdvanceMarks();
 
   NodeContext& node_;

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/slot.h"
-#include "cluster/features.h"
 #include "scan/fan_out.h"
 #include "shard/common/shard_clock.h"
 #include "store/steps.h"
@@ -112,10 +111,9 @@ void AskOwnerToLogTime(NodeContext& node, ShardId shard, const ShardTime& due, C
 
 ShardTime GuessOwnersTime(const NodeContext& node, const Answer& answer) {
   const UnixMs wall = node.clock.Earliest();
-  const UnixMs day = features::kMeasuredTime.In(node.control.version()) ? 0 : wall;
   const auto keep = static_cast<UnixMs>(node.settings.keep_versions_for / 1ms);
   const UnixMs latest = std::max(wall, node.clock.UnsureUpTo());
-  return {std::max(day, answer.time + ShardClock::kLongestUnlogged / 1ms), latest, latest - std::min(latest, keep)};
+  return {answer.time + ShardClock::kLongestUnlogged / 1ms, latest, latest - std::min(latest, keep)};
 }
 
 void GatherInTime(NodeContext& node, ScanCoordinator& scans, const Lifetime& life, Query query, AnswerCallback done) {

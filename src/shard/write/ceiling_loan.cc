@@ -1,6 +1,5 @@
 #include "shard/write/ceiling_loan.h"
 
-#include "cluster/features.h"
 #include "shard/common/messages.h"
 
 namespace tercet {
@@ -15,7 +14,6 @@ constexpr Duration kAskAgainAfter = 250ms;
 void CeilingLoan::Ask(NodeId backup, LogIndex commit) {
   NodeContext& node = context_.node;
   if (context_.open.line(shard_).unseen_versions.known || node.runtime.Now() < ask_at_) return;
-  if (!features::kCeilingLoans.In(node.control.version())) return;
   ask_at_ = Instant::max();
   auto on_reply = [this, &node](Result<LendCeiling::Reply> reply) {
     ask_at_ = node.runtime.Now() + kAskAgainAfter;

@@ -4,7 +4,6 @@
 #include <optional>
 #include <utility>
 
-#include "cluster/features.h"
 #include "shard/common/messages.h"
 
 namespace tercet {
@@ -40,7 +39,7 @@ void DebtRoom::Update(uint64_t debt_bytes) {
   hurry_from_ =
       debt_bytes > std::max(share_ / 4, kLeastShare / 2) ? debt_bytes / std::max<size_t>(owned_, 1) : UINT64_MAX;
   const Duration gap = exhausted() ? kAskEveryWhenExhausted : tight ? kAskEveryWhenTight : kAskForRoomEvery;
-  if (unanswered_ == 0 && now - asked_at_ >= gap && features::kDebtRoom.In(node_.control.version())) Ask(debt_bytes);
+  if (unanswered_ == 0 && now - asked_at_ >= gap) Ask(debt_bytes);
 }
 
 void DebtRoom::FollowMap() {

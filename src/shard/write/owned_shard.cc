@@ -1,6 +1,5 @@
 #include "shard/write/owned_shard.h"
 
-#include "cluster/features.h"
 #include "deep/common/disk_room.h"
 #include "shard/common/messages.h"
 #include "shard/common/recall.h"
@@ -232,8 +231,7 @@ void OwnedShard::Tick() {
   Leader* leader = log_.serving();
   if (leader == nullptr || replaying()) return;
   loan_.reset();
-  const bool life_raised = features::kWallTime.In(context_.node.control.version()) &&
-                           std::chrono::milliseconds(keeps_ms_ + 1) <= VersionLife(context_.node.settings);
+  const bool life_raised = std::chrono::milliseconds(keeps_ms_ + 1) <= VersionLife(context_.node.settings);
   const uint64_t debt = debt_bytes();
   const ShardPressure pressure{debt, leader->TakeMostDebt(), context_.budget.room().Hurries(debt), life_raised};
   if (const auto reason = ReasonToHandOver(pressure)) HandOverEarly(*reason);
@@ -419,7 +417,6 @@ void OwnedShard::ShrinkOffer() {
   }
   if (batches_.stamped().wall < offer_wanted_as_of_) StampIfPast({.wall = offer_wanted_as_of_});
   top.ShrinkOffer(offer_wanted_as_of_);
-  if (!features::kEarlyDeletions.In(context_.node.control.version())) return;
   if (deep::NeedOf(manifest_owner_->latest(), offer->info()).deleted > 0) top.SiftOffer();
   manifest_owner_->OfferDeletions(top.deletions());
 }

@@ -179,7 +179,7 @@ Result<> RestoreDesk::CheckCallOff(const restore::Shift& shift) {
 
 void RestoreDesk::RenewManifest() {
   const ArchiveLink& archive = context_.node.control.archive();
-  if (!archive.awaits_bases() || !features::kArchiveMarks.In(context_.node.control.version())) return;
+  if (!archive.awaits_bases()) return;
   const Instant now = context_.node.runtime.Now();
   if ((renewed_for_ == archive.order().run && now - renewed_at_ < kRenewEvery) || filling_ || !CheckReady()) return;
   renewed_for_ = archive.order().run;
@@ -219,8 +219,6 @@ void RestoreDesk::Describe(ShardReport& report) {
 
 Result<> RestoreDesk::CheckReady() {
   if (owner_ == nullptr || !queue_.ready()) return Fail(Down());
-  if (!features::kRestore.In(context_.node.control.version()))
-    return Fail(Code::kUnavailable, "the shard's owner has not heard of `tercet upgrade`");
   return source_.CurrentTop() != nullptr && settled() ? Result<>() : Busy();
 }
 
@@ -268,9 +266,6 @@ Result<> RestoreDesk::Take(NodeId /*from*/, const restore::Begin& begin) {
   if (begin.round != committed_.round || !replaceable) return {};
   const bool falls = top.time().wall > begin.origin.time;
   if (falls && !begin.sets_back) return Fail(Code::kInvalid, "the cluster has reached a later time already");
-  if (falls && !features::kStandbySetBack.In(context_.node.control.version()))
-    return Fail(Code::kInvalid,
-                "the source's clocks were set back, and the standby needs `tercet upgrade` to follow them");
   // So that all that any top holds lies at or before `loaded`.
   batches_.Flush();
   if (leader().last() != leader().commit()) return Busy();
@@ -343,7 +338,7 @@ Result<> RestoreDesk::Take(NodeId /*from*/, const restore::Shift& shift) {
   }
   if (owner_->loading()) return Busy();
   const bool reopens = committed_.stage == Stage::kDemoted && (shift.to == Stage::kOpen || shift.recalls);
-  if (reopens && !shift.takes_over && features::kSiteFences.In(context_.node.control.version())) {
+  if (reopens && !shift.takes_over) {
     if (Result<> safe = CheckCallOff(shift); !safe) return safe;
   }
   Manifest next = owner_->latest();

@@ -1,7 +1,5 @@
 #include "shard/write/shard_receipts.h"
 
-#include "cluster/features.h"
-
 namespace tercet {
 namespace {
 
@@ -46,7 +44,6 @@ void ShardReceipts::OnServing(const Opening& opening) {
   gap_ends_ = Moment::Before(opening.placement.epoch.number);
   window_ = kFirstWindow;
   serving_since_ = Awake();
-  if (!features::kReceipts.In(context_.node.control.version())) GiveUpGap();
 }
 
 void ShardReceipts::OnSealing(LogIndex commit) {

@@ -1,7 +1,5 @@
 #include "shard/write/site_fences.h"
 
-#include "cluster/features.h"
-
 namespace tercet {
 namespace {
 
@@ -19,10 +17,7 @@ constexpr Duration kWaitForAnotherBackup = 1s;
 SiteFences::SiteFences(NodeContext& node, Task on_change)
     : node_(node), on_change_(std::move(on_change)), ticker_(node.runtime, kTick, [this] { Tick(); }) {}
 
-bool SiteFences::Watched() const {
-  return node_.control.archive().order().stage != ArchiveOrder::Stage::kOff &&
-         features::kSiteFences.In(node_.control.version());
-}
+bool SiteFences::Watched() const { return node_.control.archive().order().stage != ArchiveOrder::Stage::kOff; }
 
 bool SiteFences::NoteHeld() {
   unsure_ = Watched();

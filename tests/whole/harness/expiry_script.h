@@ -15,8 +15,7 @@ inline constexpr Duration kDay = 24h;
 
 class Expiry : public VersionsScript {
  protected:
-  explicit Expiry(const Shape& shape = {}, Era era = Era::kAfterUpgrade, Duration keep = kKeep)
-      : VersionsScript(era, shape, keep) {}
+  explicit Expiry(const Shape& shape = {}, Duration keep = kKeep) : VersionsScript(shape, keep) {}
 
   static Command Words(const std::string& line) {
     std::istringstream words(line);

@@ -15,25 +15,9 @@ inline Shape Keeping(Duration keep, Shape shape) {
   return shape;
 }
 
-enum class Era : uint8_t { kBeforeUpgrade, kAfterUpgrade };
-
 class VersionsScript : public Script {
  protected:
-  explicit VersionsScript(Era era, const Shape& shape = {.shards = 1}, Duration keep = kKeep)
-      : Script(Keeping(keep, shape)) {
-    if (era == Era::kAfterUpgrade) return;
-    cluster.edit_flags = [](NodeOptions& options) { options.build.versions.newest = 2; };
-    for (const std::string& node : cluster.Nodes()) Start(node);
-  }
-
-  // The nodes start on a program that can be upgraded to, one at a time.
-  void RollForward() {
-    cluster.edit_flags = [](NodeOptions&) {};
-    for (const std::string& node : cluster.Nodes()) {
-      Start(node);
-      ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
-    }
-  }
+  explicit VersionsScript(const Shape& shape = {.shards = 1}, Duration keep = kKeep) : Script(Keeping(keep, shape)) {}
 
   // From a deletion to its deadline, as the manual gives it for the default `request_timeout`.
   static Duration life() { return kKeep + kKeep / 1000 + 4s; }
