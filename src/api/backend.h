@@ -113,8 +113,7 @@ class Backend {
   virtual bool keeps_beat() const { return false; }
   // Whether this node owns the slot and its log is committing.
   virtual bool Serves(Slot slot) = 0;
-  // Nothing while the cluster's version has no expiry.
-  virtual std::optional<TimeOfDay> Time() = 0;
+  virtual TimeOfDay Time() = 0;
   // The time of day that the slot's shard has logged, which is ahead of Time() if the clocks have been set back. It is
   // exact inside a `decide` that `counts_from_now`.
   virtual UnixMs LoggedWall(Slot /*slot*/) { return 0; }

@@ -106,7 +106,7 @@ struct ArchiveReport {
   bool foreign = false;              // The place has another history of this cluster, so nothing more is written there.
   RefusedSnapshot refused_snapshot;  // The last.
   std::string sweep_error;           // Of an object that the operator must see to.
-  uint64_t awaits_bases = 0;         // The id of the command whose snapshot needs bases from after a purge, if any.
+  uint64_t awaits_bases = 0;         // Unused.
   bool keeps_old_versions = false;   // As in ObjectStore.
   ClockEra era = 0;                  // Of `now`, and so from every node.
   SnapshotProgress snapshot_progress;

@@ -131,7 +131,6 @@ TEST_F(KeyCommands, ARefusedExecEndsItsTransaction) {
 }
 
 TEST_F(KeyCommands, WhatIsUnsupportedIsNamed) {
-  EXPECT_THAT(Call("SET k v PX 10"), HasSubstr("tercet upgrade"));
   EXPECT_THAT(Call("SET k v SOON"), HasSubstr("'SOON'"));
   EXPECT_EQ(Call("DUMP k"), "-ERR unknown command 'DUMP', with args beginning with: 'k' ");
   EXPECT_THAT(Call("HSET k f v"), HasSubstr("-ERR unknown command 'HSET': Tercet leaves out hashes"));

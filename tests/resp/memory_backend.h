@@ -22,7 +22,7 @@ class MemoryBackend final : public Backend {
   void SetListener(WriteListener* listener) override { listener_ = listener; }
   bool accepting() const override { return accepting_; }
   bool Serves(Slot slot) override { return !held_.contains(slot); }
-  std::optional<TimeOfDay> Time() override { return std::nullopt; }
+  TimeOfDay Time() override { return {}; }
   void Write(Slot slot, std::span<const Mutation> mutations, Ticket ticket) override;
   void WriteIfNewer(Slot slot, const Mutation& mutation, Ticket ticket) override;
   void Update(Slot slot, Change change, Ticket ticket) override;

@@ -5,7 +5,7 @@
 #include <fstream>
 
 #include "peer/handshake.h"
-#include "whole/harness/archive_operator.h"
+#include "whole/harness/archive_script.h"
 #include "whole/harness/nemesis.h"
 #include "whole/harness/script.h"
 

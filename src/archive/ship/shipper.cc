@@ -80,7 +80,6 @@ void Shipper::Describe(ArchiveReport& report) const {
   report.checked = checked_ && !foreign_ && !behind_ && !NeedsStandIn();
   report.keeps_old_versions = place_->keeps_old_versions();
   report.snapshot = snapshot_;
-  report.awaits_bases = awaits_bases_;
   report.refused_snapshot = refused_snapshot_;
   if (shards_.Find(0) != nullptr) report.sweep_error = sweep_error_;
   report.bytes_per_second =
@@ -475,9 +474,7 @@ void Shipper::OnDraftChecked(const Result<std::vector<LogFinding>>& findings) {
     }
     // A standby's snapshot gets the time by which its keys expire, and not that of the clocks.
     if (const UnixMs held = std::ranges::min(found, {}, &LogFinding::held_at).held_at; held != 0) draft.time = held;
-    Result<> follow = CheckBasesFollowPurges(draft, purges_);
-    if (!follow) awaits_bases_ = cut_for_;
-    return follow;
+    return CheckBasesFollowPurges(draft, purges_);
   });
   if (sound) {
     checked_draft_ = std::make_shared<const Snapshot>(std::move(draft));

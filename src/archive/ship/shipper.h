@@ -136,8 +136,7 @@ class Shipper {
   ShareChecker checker_{parts_.runtime, place_};
   TakenSnapshot snapshot_;
   RefusedSnapshot refused_snapshot_;
-  uint64_t awaits_bases_ = 0;  // These two are as in ArchiveReport.
-  std::string sweep_error_;
+  std::string sweep_error_;  // As in ArchiveReport.
   std::optional<Instant> swept_at_;
 
   Ticker ticker_;

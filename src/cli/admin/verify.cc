@@ -25,7 +25,6 @@ constexpr Duration kAskEvery = 250ms;
 constexpr Duration kShowEvery = 5s;
 // Outlasts a restart, or a source that is slow to answer.
 constexpr Duration kVerifyPatience = 10s;
-constexpr Version kChecksItsLog = 3;  // A program that speaks it does.
 constexpr std::string_view kOutOfTouch = "it is out of touch with the cluster, so its copies may be old";
 
 Instant Now() { return std::chrono::steady_clock::now(); }
@@ -33,7 +32,6 @@ Instant Now() { return std::chrono::steady_clock::now(); }
 struct Candidate {
   std::string name;
   Address address;
-  bool checks_log = true;
   std::optional<VerifyProgress> progress;  // Its answer in the last pass.
   bool heard = false;                      // In any pass.
   size_t behind = 0;                       // Its copies that have yet to reach their goal.
@@ -78,12 +76,6 @@ Json RowOf(const Json& status, const std::string& name) {
 }
 
 bool IsDown(const Json& row) { return row.value("state", "") == "down"; }
-
-// Zero says that the leader has not heard which it is.
-bool IsOlderRelease(const Json& row) {
-  const Version newest = row.value("newest_version", Version{});
-  return newest != 0 && newest < kChecksItsLog;
-}
 
 // Empty unless status, or the node, says why it will never finish.
 std::string_view Hindrance(const Json& status, const Candidate& node) {
@@ -157,11 +149,8 @@ class Verification {
       }
       if (!address) return Fail(Code::kUnavailable, fmt::format("{} has not been heard from", name));
       const bool holds_files = row.value("role", "") != RoleName(Role::kWrite);
-      const bool checks_log = !IsOlderRelease(row);
       any_holder = any_holder || holds_files;
-      if (!checks_log && IsDown(row)) return NotVerified(name, kOutOfTouch);
-      if (!checks_log) logs_unread_.push_back(Printable(name));
-      if (checks_log || holds_files) nodes_.push_back({name, *address, checks_log});
+      nodes_.push_back({name, *address});
     }
     if (!any_holder) return Fail(Code::kUnavailable, "no other node holds deep files");
     return {};
@@ -195,7 +184,7 @@ class Verification {
 
   Result<> Ask(Candidate& node) {
     auto progress = session_.Verify(node.address, id_);
-    if (progress && node.checks_log && progress->name != node.name)
+    if (progress && progress->name != node.name)
       progress = Fail(Code::kUnavailable, fmt::format("another node answers at {}", ToString(node.address)));
     node.progress = progress ? std::optional(*progress) : std::nullopt;
     // The others are those that pair the data folder with its --wal-dir.
@@ -246,7 +235,7 @@ class Verification {
         if (copy.member) logs.insert(copy.shard);
       }
     }
-    if (logs_unread_.empty()) std::erase_if(files, [&logs](ShardId shard) { return !logs.contains(shard); });
+    std::erase_if(files, [&logs](ShardId shard) { return !logs.contains(shard); });
     return goals_.size() - std::min(goals_.size(), files.size());
   }
 
@@ -265,11 +254,6 @@ class Verification {
     for (const Candidate& node : nodes_) {
       if (IsDown(RowOf(status, node.name))) return NotVerified(node.name, kOutOfTouch);
     }
-    if (!logs_unread_.empty()) {
-      return Fail(Code::kUnavailable, fmt::format("the deep files are sound, but the logs of {} were not read, so keep "
-                                                  "every disk: their release can't do that. Upgrade those nodes first",
-                                                  fmt::join(logs_unread_, ", ")));
-    }
     fmt::print("Every log and deep file is sound on every node{}.\n",
                spared_.empty() ? "" : " other than " + Printable(spared_));
     return {};
@@ -284,8 +268,7 @@ class Verification {
   const std::string spared_;
   const uint64_t id_ = NewId();
   std::vector<Candidate> nodes_;
-  std::vector<std::string> logs_unread_;  // The nodes of an older release.
-  std::vector<Goal> goals_;               // By shard.
+  std::vector<Goal> goals_;  // By shard.
 };
 
 }  // namespace

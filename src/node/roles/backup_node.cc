@@ -111,7 +111,7 @@ class BackupNode final : public RoleService, public Backend, LogListener, ScanSo
     ++reads_;
     backup->Get(key, mode, listener, ticket);
   }
-  std::optional<TimeOfDay> Time() override { return TimeOfDayAt(node_); }
+  TimeOfDay Time() override { return TimeOfDayAt(node_); }
 
   void Gather(Query query, AnswerCallback done) override {
     GatherInTime(node_, coordinator_, life_, std::move(query), std::move(done));

@@ -188,7 +188,7 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
     if (OwnedShard* owned = Route(shard)) return owned->Get(key, listener, ticket);
     listener.OnRead({&ticket, 1}, Fail(NotHere()));
   }
-  std::optional<TimeOfDay> Time() override { return TimeOfDayAt(node_); }
+  TimeOfDay Time() override { return TimeOfDayAt(node_); }
   UnixMs LoggedWall(Slot slot) override {
     const size_t shards = node_.map().shards.size();
     return shards == 0 ? 0 : LoggedWallOf(ShardOf(slot, shards)).value_or(0);
@@ -313,7 +313,7 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
     return owned != nullptr && owned->clock().started() ? std::optional(owned->clock().LoggedWall()) : std::nullopt;
   }
   // A write that came just after a stall is not refused, since the time is back within a round trip.
-  bool StillLacksTime() { return !node_.clock.awaits_witnesses() && !Time().value_or(TimeOfDay()).known(); }
+  bool StillLacksTime() { return !node_.clock.awaits_witnesses() && !Time().known(); }
   void Queue(StagedWrite write, std::string_view entries) override {
     OwnedShard* owned = Route(write.shard);
     if (const Error* earlier = outcomes_.UnheardRefusal(write.slot)) {

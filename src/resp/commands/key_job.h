@@ -26,7 +26,7 @@ class KeyJob : public Job {
       clock_ = &backend;
       counts_from_now = transaction_.timing() == Timing::kFromNow;
       deadlines = transaction_.deadlines();
-      lacks_time = !ReadClock() && (counts_from_now || !backend.Time());
+      lacks_time = !ReadClock() && counts_from_now;
     }
     if (!transaction_.has_keys()) {
       std::vector<Mutation> none;
@@ -64,7 +64,7 @@ class KeyJob : public Job {
 
  private:
   bool ReadClock() {
-    const TimeOfDay now = clock_->Time().value_or(TimeOfDay());
+    const TimeOfDay now = clock_->Time();
     if (now.known()) now_ = now;
     return now.known();
   }

@@ -132,18 +132,12 @@ bool Dispatcher::TryExpiringSet(const Command& command, Args args, Slot slot) {
   const std::optional<Expiry> expiry = form && count ? Expiry::Of(*form, *count) : std::nullopt;
   if (!expiry) return false;
   TimeOfDay& now = context_.time_of_input;
-  if (!now.known()) now = context_.backend.Time().value_or(TimeOfDay());
+  if (!now.known()) now = context_.backend.Time();
   if (!now.known() || expiry->IsOver(now) || !expiry->Deadline(now)) return false;
   mutation.expires_at = static_cast<UnixMs>(expiry->ms);
   mutation.from_now = expiry->relative;
   return mutation.version ? pipeline_.TryWriteIfNewer(slot, mutation, client_.protocol)
                           : pipeline_.TryWrite(slot, {&mutation, 1});
-}
-
-std::optional<std::string> Dispatcher::AddStep(Transaction& transaction, const Command& command, Args args) {
-  if (auto error = transaction.Add(command, args)) return error;
-  if (transaction.timing() == Timing::kNone || context_.backend.Time()) return std::nullopt;
-  return "ERR keys can't expire until the cluster is upgraded: run `tercet upgrade`";
 }
 
 void Dispatcher::RunOnKeys(const Command& command, Args args, Slot slot) {
@@ -159,7 +153,7 @@ void Dispatcher::RunOnKeys(const Command& command, Args args, Slot slot) {
     return job ? Submit(std::move(*job), slot) : Refuse(job.error().reply);
   }
   auto job = std::make_shared<KeyJob>(client_.protocol);
-  if (const auto error = AddStep(job->transaction(), command, args)) return Refuse(*error);
+  if (const auto error = job->transaction().Add(command, args)) return Refuse(*error);
   job->Seal(context_.backend);
   Submit(std::move(job), slot);
 }
@@ -180,7 +174,7 @@ std::optional<std::string> Dispatcher::Enqueue(const Command& command, Args args
   Transaction& transaction = TransactionJob().transaction();
   if (!IsOnKeys(command)) {
     transaction.AddReply(NodeHost(context_).Run(command, args, client_));
-  } else if (auto error = AddStep(transaction, command, args)) {
+  } else if (auto error = transaction.Add(command, args)) {
     return error;
   }
   queued_.Clear();

@@ -50,7 +50,6 @@ class Dispatcher final : public Intake {
   bool MayReadHere();
   bool TryPlainWrite(const Command& command, Args args, Slot slot);
   bool TryExpiringSet(const Command& command, Args args, Slot slot);
-  std::optional<std::string> AddStep(Transaction& transaction, const Command& command, Args args);
   void Submit(std::shared_ptr<Job> job, Slot slot);
   KeyJob& TransactionJob();
 

@@ -25,7 +25,7 @@ Duration VersionLife(const Settings& settings) {
   return keep == 0s ? 0s : keep + keep / kFastByOneIn + 2 * settings.request_timeout + kLongestStep;
 }
 
-std::optional<TimeOfDay> TimeOfDayAt(const NodeContext& node) {
+TimeOfDay TimeOfDayAt(const NodeContext& node) {
   if (node.map().shards.empty()) return TimeOfDay();
   const std::optional<UnixMs> latest = node.clock.Latest();
   if (!latest || !node.clock.agreed()) return TimeOfDay();

@@ -11,7 +11,7 @@ namespace tercet {
 Duration VersionLife(const Settings& settings);
 
 // Answers Backend::Time.
-std::optional<TimeOfDay> TimeOfDayAt(const NodeContext& node);
+TimeOfDay TimeOfDayAt(const NodeContext& node);
 
 // Whether new writes wait a moment, since the archive needs to know their second.
 inline bool AwaitsSecond(const NodeContext& node) {

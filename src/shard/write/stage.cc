@@ -170,7 +170,7 @@ void WriteStage::PassOn(Group& group) {
   const bool all_queue = context_.node.map().lease.ending || context_.logs.members_spent() ||
                          context_.fences.LeaseLapsed() || AwaitsSecond(context_.node) ||
                          context_.node.runtime.Chaos("write.look_up_needlessly");
-  const TimeOfDay now = group.clock_round != 0 ? TimeOfDayAt(context_.node).value_or(TimeOfDay()) : TimeOfDay();
+  const TimeOfDay now = group.clock_round != 0 ? TimeOfDayAt(context_.node) : TimeOfDay();
   const Place* next_place = group.places.data();
   const char* next_entry = group.entries.data();
   for (StagedWrite& write : std::span(group.room).first(std::exchange(group.count, 0))) {

@@ -32,7 +32,7 @@ WriteObstacle WriteDeadlines::JudgeRows(const PendingWrite& write, std::span<Row
     return AwaitTime(write);
   // That doubt may last for hours, and what has expired by the earliest time lies outside it.
   if (std::ranges::any_of(rows, in_doubt) && cluster.MayHaveSlewed() > 0s) Age(rows);
-  const TimeOfDay now = write.counts_from_now() ? TimeOfDayAt(context_.node).value_or(TimeOfDay()) : TimeOfDay();
+  const TimeOfDay now = write.counts_from_now() ? TimeOfDayAt(context_.node) : TimeOfDay();
   start = {now, now.StartIn(clock_.LoggedWall())};
   if ((write.counts_from_now() && !now.known()) || std::ranges::any_of(rows, in_doubt)) return TimeUnknown();
   if (!write.reads_range() && !write.only_deletes() && HasKeyThatTheArchiveLacks(rows)) return AwaitTime(write);

@@ -321,8 +321,7 @@ Result<> WriteQueue::DecideAndAppend(PendingWrite& write, const WriteDeadlines::
     const Instant began = context_.node.runtime.Now();
     std::vector<Mutation> mutations = write.change->decide(rows_);
     // It has no earlier time to fall back on, if another stall has come since `start` was read.
-    if (write.change->lacks_time && !TimeOfDayAt(context_.node).value_or(TimeOfDay()).known())
-      return Fail(TimeUnknown());
+    if (write.change->lacks_time && !TimeOfDayAt(context_.node).known()) return Fail(TimeUnknown());
     // Its bytes need not show its work. A nanosecond counts as one.
     const Duration took = context_.node.runtime.Now() - began;
     context_.budget.Handle(took / 1ns);
