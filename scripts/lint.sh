@@ -14,5 +14,5 @@ files '*.cc' '*.h' | xargs -0 clang-format-16 --dry-run --Werror || failed=1
 files '*.sh' .ci/run packaging/debian tests/ops/programs | xargs -0 shellcheck || failed=1
 files '*.py' | xargs -0 flake8 --max-line-length=120 || failed=1
 files '*.py' ':!tests' | xargs -0 --no-run-if-empty mypy --strict --ignore-missing-imports || failed=1
-files '*.cc' | xargs -0 -n 1 -P "$jobs" clang-tidy-22 --quiet -p "$build" 2> >(grep -v ' generated\.$' >&2) || failed=1
+files '*.cc' | xargs -0 scripts/tidy.py "$build" "$jobs" || failed=1
 exit $failed

@@ -3,8 +3,8 @@
 import pytest
 
 LONGEST = [
-    "ops/test_runbook.py",
     "upgrade/test_first_release.py",
+    "ops/test_runbook.py",
     "ops/test_archive_s3.py",
     "clients/gateway/test_libraries.py",
     "ops/test_memory.py",

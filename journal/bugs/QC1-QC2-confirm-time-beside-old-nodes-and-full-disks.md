@@ -1,8 +1,8 @@
 # QC1, QC2. `confirm-time` beside nodes of 0.4.0, and on full disks
 
-Area: time. Kind: bug. State: fixed in part.
+Area: time. Kind: bug. State: fixed.
 
-**Found by** a model that tried the fix of NL2. **QC2 is fixed, and QC1 is open.**
+**Found by** a model that tried the fix of NL2. **QC2 is fixed. QC1 is gone, since no node of 0.4.0 [can join any more](../old-versions.md).**
 
 **QC1,** in 3 of 3 runs. Two of five nodes run 0.4.0, and miss a confirmation. They return while the other three restart. The doubt is then back, and expiries are refused until a second `confirm-time`.
 `LacksConfirmation` exempts old nodes, so a restarted node takes their time.

@@ -356,7 +356,7 @@ Check these first:
 
 Stop every controller and node, leave etcd running, and start them all on the new program. There is no way back. No deep file is
 rewritten, and a process that is started among old ones changes nothing and says what to do. The
-[runbook](../../docs/runbook.md#upgrade-from-010) has the steps. Later upgrades need no stop.
+[runbook](../../docs/runbook.md#upgrade-with-a-stop) has the steps. Later upgrades need no stop.
 
 Check these first:
 

@@ -20,8 +20,8 @@ class StoredAddress : public testing::Test {
     ASSERT_TRUE(rig.Await([this] { return rig["backup-1"].linked->link().map().nodes.contains(merger); }, 20s));
   }
 
-  // From its report number `from` on, write-1 says that it hears merge-1.
-  void Report(CheckIn check_in, uint64_t from = 1) {
+  // write-1 says that it hears merge-1.
+  void Report(CheckIn check_in) {
     Rig::Seat& seat = rig["write-1"];
     Runtime& runtime = seat.host->Boot();
     const auto peers = std::make_shared<Peers>(runtime, Peers::Options{.self = seat.info.process, .secret = kSecret});
@@ -30,7 +30,7 @@ class StoredAddress : public testing::Test {
     check_in.cluster_id = seat.disk.cluster_id;
     check_in.shard_count = seat.disk.shard_count;
     for (check_in.sequence = 1; check_in.sequence <= 10; ++check_in.sequence) {
-      if (check_in.sequence == from) check_in.hears = {merger};
+      check_in.hears = {merger};
       peers->Call(peers->Alias(rig.addresses()[0]), check_in, 1s, [](const Result<CheckInReply>&) {});
       rig.world.RunFor(200ms);
     }
@@ -46,16 +46,6 @@ class StoredAddress : public testing::Test {
 TEST_F(StoredAddress, IsPublishedOnTheWordOfANodeThatHasReachedIt) {
   Report({});
   EXPECT_EQ(AddressOf(merger), rig["merge-1"].info.address);
-}
-
-TEST_F(StoredAddress, IsPublishedOnTheWordOfAnOlderReleaseThatAnEarlierLeaderGaveAddresses) {
-  Report({.map_version = {.term = 1}});
-  EXPECT_EQ(AddressOf(merger), rig["merge-1"].info.address);
-}
-
-TEST_F(StoredAddress, IsNotPublishedWhenAnOlderReleaseListsANewNeighbour) {
-  Report({.map_version = {.term = 1}}, 5);
-  EXPECT_EQ(AddressOf(merger), Address{});
 }
 
 }  // namespace

@@ -1,46 +1,10 @@
 // Input: the number of a type, and its encoding.
 
-#include "base/check.h"
-#include "base/codec.h"
+#include "fuzz/message_types.h"
 #include "fuzz/targets.h"
-#include "support/encoded_types.h"
 
 namespace tercet::fuzz {
 namespace {
-
-struct Type {
-  bool (*run)(const Bytes& bytes);
-  std::string sample;
-};
-
-// Gives every vector and optional one item, so that a sample reaches all the fields.
-template <class T>
-void Fill(T& value) {
-  if constexpr (codec::kIs<T, std::vector>) {
-    Fill(value.emplace_back());
-  } else if constexpr (codec::kIs<T, std::optional>) {
-    Fill(value.emplace(typename T::value_type{}));
-  } else if constexpr (std::is_aggregate_v<T>) {
-    boost::pfr::for_each_field(value, [](auto& field) { Fill(field); });
-  }
-}
-
-template <class T>
-bool SurvivesRoundTrip(const Bytes& bytes) {
-  const auto value = Decode<T>(bytes);
-  if (!value) return false;
-  const Bytes encoded(Encode(*value));
-  TERCET_CHECK(Decode<T>(encoded).map(Encode<T>) == encoded.view());
-  return true;
-}
-
-template <class T>
-void Add(std::vector<Type>& types) {
-  T sample{};
-  Fill(sample);
-  types.push_back({SurvivesRoundTrip<T>, Encode(sample)});
-  if constexpr (Request<T>) Add<typename T::Reply>(types);
-}
 
 ClusterMap SmallMap() {
   const Process process{NodeIdOf("node")};
@@ -63,10 +27,12 @@ bool AppliesAsStep(const Bytes& bytes) {
   return true;
 }
 
-const std::vector<Type>& Types() {
-  static const std::vector<Type> kTypes = [] {
-    std::vector<Type> types;
-    ForEachEncodedType([&]<class T> { Add<T>(types); });
+const std::vector<MessageType>& Types() {
+  static const std::vector<MessageType> kTypes = [] {
+    std::vector<MessageType> types;
+    [&]<size_t... kPart>(std::index_sequence<kPart...>) {
+      (AddPart<kPart>(types), ...);
+    }(std::make_index_sequence<kMessageParts>());
     types.push_back({AppliesAsStep, Encode(MakeWholeStep(SmallMap(), {1, 1}))});
     return types;
   }();
@@ -74,13 +40,13 @@ const std::vector<Type>& Types() {
 }
 
 bool Run(std::string_view input) {
-  const Type& type = Types()[TakeByte(input) % Types().size()];
+  const MessageType& type = Types()[TakeByte(input) % Types().size()];
   return type.run(Bytes(nullptr, input));
 }
 
 Seeds MakeSeeds() {
   Seeds seeds;
-  for (const Type& type : Types()) seeds.push_back(static_cast<char>(seeds.size()) + type.sample);
+  for (const MessageType& type : Types()) seeds.push_back(static_cast<char>(seeds.size()) + type.sample);
   return seeds;
 }
 

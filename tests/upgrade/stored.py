@@ -27,6 +27,10 @@ def cluster_at_stored_port(folder, settings=None, **shape):
         return wait_until(claim, 600, f"the ports {PORTS}")
 
 
+def contents(folder):
+    return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+
+
 def unpack(release, name, into):
     """Returns the stored cluster, not yet started."""
     with tarfile.open(FOLDER / release / f"{name}.tar.xz") as archive:

@@ -12,13 +12,9 @@ import redis
 from redis.cluster import RedisCluster
 
 from support.cluster import TERCET
-from upgrade.stored import AT_STORED_PORT, RELEASES, unpack
+from upgrade.stored import AT_STORED_PORT, RELEASES, contents, unpack
 
 pytestmark = AT_STORED_PORT
-
-
-def contents(folder):
-    return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
 
 
 @pytest.mark.parametrize("name", ["stopped", "killed"])
@@ -27,7 +23,7 @@ def test_opens_with_every_key_right(tmp_path, release, name):
     with unpack(release, name, tmp_path) as cluster:
         expected = json.loads((cluster.dir / "expected.json").read_text())
         live = {key: stored["value"] for key, stored in expected.items() if "value" in stored}
-        assert cluster.wait_healthy()["version"] >= 2
+        assert cluster.wait_healthy()["version"] == 4
         for node in cluster.nodes("write") + cluster.nodes("backup"):
             with redis.Redis(node["host"], node["port"], decode_responses=True, single_connection_client=True) as one:
                 one.execute_command("READONLY")
@@ -43,15 +39,16 @@ def test_opens_with_every_key_right(tmp_path, release, name):
 
 def test_the_runbooks_steps_bring_the_first_release_to_the_newest_version(tmp_path):
     runbook = (Path(__file__).parents[2] / "docs/runbook.md").read_text()
-    section = runbook.partition("## Upgrade from 0.1.0")[2].partition("\n## ")[0]
+    section = runbook.partition("## Upgrade with a stop")[2].partition("\n## ")[0]
     with unpack("0.1.0", "stopped", tmp_path) as cluster:
         for command in re.findall(r"^\d\. Run `tercet (.*?)`", section, re.MULTILINE):
             cluster.run(*command.split())
-        assert "tercet upgrade" not in cluster.run("status").stdout and cluster.status()["version"] > 2
+        assert "tercet upgrade" not in cluster.run("status").stdout and cluster.status()["version"] > 4
 
 
-def test_a_node_among_old_ones_says_what_to_do_and_changes_nothing(tmp_path):
-    cluster = unpack("0.1.0", "killed", tmp_path)
+@pytest.mark.parametrize("release, newest, older", [("0.1.0", 1, 0), ("0.2.0", 2, 0), ("0.4.0", 3, 1)])
+def test_a_node_among_old_ones_says_what_to_do_and_changes_nothing(tmp_path, release, newest, older):
+    cluster = unpack(release, "killed", tmp_path)
     folder = cluster.dir / "backup-1"
     before = contents(folder)
     with socket.create_server((cluster.host, cluster.port + 1)) as old_controller:
@@ -61,7 +58,7 @@ def test_a_node_among_old_ones_says_what_to_do_and_changes_nothing(tmp_path):
         with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as node:
             try:
                 with old_controller.accept()[0] as link:
-                    link.sendall(b"\xf7TERCET\n" + struct.pack("<I", 1) + bytes(32))
+                    link.sendall(b"\xf7TERCET\n" + struct.pack("<HH", newest, older) + bytes(32))
                     said = node.communicate(timeout=30)[1]
             finally:
                 node.kill()

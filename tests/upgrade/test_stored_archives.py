@@ -8,6 +8,7 @@ import pytest
 
 from ops.test_archive import export, listing, read, refusal, small_cluster
 from support.cluster import TERCET, Cluster, tercet
+from upgrade.rolling import program_of
 from upgrade.stored import AT_STORED_PORT, FOLDER, unpack
 
 
@@ -32,18 +33,23 @@ def test_they_read_whole_and_fill_a_new_cluster(release):
 
 @AT_STORED_PORT
 def test_no_promotion_relies_on_a_fence_that_its_cluster_would_ignore(tmp_path):
-    with unpack("0.4.0", "stopped", tmp_path) as cluster:
+    cluster, old = unpack("0.4.0", "stopped", tmp_path), program_of()
+    try:
+        cluster.run("local", "up", program=old)
+        cluster.wait_settled()
         rows = export("--dir", cluster.dir)
-        cluster.run("archive", "start", "--to=history")
+        cluster.run("archive", "start", "--to=history", program=old)
         with small_cluster("standby") as standby:
             with subprocess.Popen([TERCET, "restore", "--dir=standby", "--from=history", "--follow"]) as follower:
                 try:
                     standby.wait_status(lambda status: status["restore"] and status["restore"]["following"] == 4)
                     assert "heeds no fence" in refusal("promote", "--dir=standby", "--take-over")
                     assert not [*Path("history").glob("taken-over-by-*")]
-                    cluster.run("demote")
+                    cluster.run("demote", program=old)
                     standby.run("promote")
                 finally:
                     follower.kill()
             assert export("--dir=standby") == rows
-        assert "can't tell whether a standby" in refusal("promote", "--dir", cluster.dir)
+        assert "the cluster is at version 3" in refusal("promote", "--dir", cluster.dir)
+    finally:
+        cluster.down()

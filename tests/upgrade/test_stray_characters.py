@@ -12,6 +12,7 @@ def test_stray_characters_survive_the_upgrade(tmp_path):
     try:
         cluster.run("local", "up", program=program_of())
         cluster.wait_settled()
+        cluster.run("upgrade", program=program_of())
 
         names = in_upgrade_order(cluster)
         with load(cluster) as report:
@@ -23,3 +24,9 @@ def test_stray_characters_survive_the_upgrade(tmp_path):
     finally:
         cluster.print_logs()
         cluster.down()
+
+
+@AT_STORED_PORT
+def test_they_survive_a_start_on_this_program(tmp_path):
+    with unpack("0.3.0", "stray", tmp_path) as cluster:
+        assert {node["zone"] for node in cluster.status()["nodes"]} == {"Hall-A", "hall-b", "K\u00f6ln"}

@@ -73,6 +73,7 @@ class TimeAfterGrowth : public ByTheDay {
     ByTheDay::SetUp();
     world.RunFor(70s);  // The founders forget their list of each other.
     etcd_of_three = cluster.etcd().Snapshot();
+    controller_of_three = cluster.host("control-1").drive().Save();
     for (int added = 0; added < 6; ++added) cluster.Add(Role::kMerge);
     ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
     world.RunFor(kUntilClocksAreRead);
@@ -81,6 +82,7 @@ class TimeAfterGrowth : public ByTheDay {
     for (const std::string& node : cluster.Nodes()) cluster.host(node).CutPower();
     cluster.host("control-1").CutPower();
     cluster.etcd().RollBack(image);
+    cluster.host("control-1").drive().Restore(controller_of_three);  // Or else it would list all nine again.
     Start("control-1");
   }
   void StartWithClocksAt(const std::vector<std::string>& nodes, Duration error) {
@@ -115,6 +117,7 @@ class TimeAfterGrowth : public ByTheDay {
   }
 
   sim::FakeEtcd::Image etcd_of_three;
+  sim::DiskImage controller_of_three;
 };
 
 TEST_F(TimeAfterGrowth, TwoEarlyClocksEndNoDeadlineWhileEtcdIsRebuilt) {

@@ -30,10 +30,12 @@ void LivenessPoll::Ask(uint64_t round, const Process& process) {
   const auto take = [this, round, process](const Result<AskPresence::Reply>& reply) {
     const auto found = rounds_.find(round);
     if (found == rounds_.end()) return;
-    if (!reply) return runtime_.After(kAskAgainAfter, life_.Bind([this, round, process] { Ask(round, process); }));
+    // A process that does not know the question has shown that it is there.
+    if (!reply && reply.error().code != Code::kInvalid)
+      return runtime_.After(kAskAgainAfter, life_.Bind([this, round, process] { Ask(round, process); }));
     Absentees& absentees = found->second.absentees;
-    if (reply->process != process) absentees.silent.insert(process.node);
-    if (reply->lacks_log) absentees.without_log.insert(process.node);
+    if (reply && reply->process != process) absentees.silent.insert(process.node);
+    if (reply && reply->lacks_log) absentees.without_log.insert(process.node);
     found->second.awaited.erase(process.node);
     EndIfDone(round);
   };

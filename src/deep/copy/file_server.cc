@@ -73,6 +73,11 @@ std::vector<FileId> FileServer::SoundFiles(const ListFiles& list) const {
   for (const FileInfo& file : list.files) {
     if (FindSound(*store_, list.shard, file) || may_recover(file.id)) sound.push_back(file.id);
   }
+  // An audit names no files, and gets all.
+  for (const FileId id : list.files.empty() ? store_->List(list.shard) : std::vector<FileId>()) {
+    if (const auto file = store_->Find(list.shard, id); file && (!file->damaged() || file->may_recover()))
+      sound.push_back(id);
+  }
   return sound;
 }
 
