@@ -49,3 +49,15 @@ The 277 test files had far more, so each got a namespace of its own instead.
 **What went wrong.** `resp_test` crashed after the change. A test header had an alias with the name of a class in `src/`, and the joined files gave one class two layouts. The compiler says nothing of that.
 
 **clang-tidy is now the longest stage,** since it still parses each file alone. It has half of the cores.
+
+## One slow file, and work that was done before
+
+A warm run took 1,221 s. Its logs showed three wastes. We have not timed a whole run since, so the gains are of the parts.
+
+| Waste | Change | Gain by itself |
+|---|---|---|
+| The sanitized tests waited 301 s for `tests/fuzz/message.cc`, which instantiates every codec, and so is rebuilt after almost any change. It also starts last | Six parts | On a busy machine, the slowest part takes 90 s in the release build, where the whole took about 130 on an idle one. Together they take more CPU. Not timed with sanitizers |
+| The sanitized tests take 16,380 s on one core, and record 30 frames for each allocation | Two frames | 19.6 to 17.1 and 25.6 to 21.3 CPU seconds, in one run each of two suites. Eight frames gave 18.0 and 22.3. A trial program's leak is still reported |
+| clang-tidy parsed all 992 files in every run, on half of the cores for 776 s | `scripts/tidy.py` remembers each pass | Only files that a change can affect are parsed. A change to a common header gains nothing |
+
+We expected `-O0` to mend the slow file. It still took 196 CPU seconds.

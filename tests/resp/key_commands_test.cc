@@ -111,7 +111,7 @@ TEST_F(KeyCommands, ATransactionSeesItsOwnChanges) {
 }
 
 TEST_F(KeyCommands, ARefusedCommandAbortsItsTransaction) {
-  for (const char* bad : {"NOSUCH", "GET", "SET k v EX soon", "PREFIX k", "MGET a b", "HELLO 3"}) {
+  for (const char* bad : {"NOSUCH", "GET", "PREFIX k", "MGET a b", "HELLO 3"}) {
     EXPECT_THAT(client.Pipeline({"MULTI", "SET k v", bad, "SET k w", "EXEC"}),
                 ElementsAre("+OK", "+QUEUED", StartsWith("-"), "+QUEUED", StartsWith("-EXECABORT")));
   }

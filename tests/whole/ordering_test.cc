@@ -15,6 +15,7 @@ class UnheardRefusal : public Script {
 TEST_F(UnheardRefusal, NoWriteIsAcceptedBehindItInTheSameTurn) {
   Put("{t}cold", "1");
   HandOver();
+  Put("{t}other", "before");  // So that it can be read while the holders are silent.
   const std::string owner = cluster.OwnerOf("{t}");
   cluster.host("control-1").Kill();
   for (const char* holder : {"merge-1", "backup-1"}) cluster.host(holder).Pause(true);
@@ -32,7 +33,10 @@ TEST_F(UnheardRefusal, NoWriteIsAcceptedBehindItInTheSameTurn) {
     cluster.host(owner).Pause(false);
     ASSERT_TRUE(world.RunUntil([&] { return *first && *later.back(); }, 5s));
     EXPECT_EQ((*first)->error, "CLUSTERDOWN");
-    for (const auto& write : later) ASSERT_EQ(write->value().error, "CLUSTERDOWN") << "round " << round;
+    // The node may hang up before it has read them all, and then those get no reply. Either way none may have run.
+    for (const auto& write : later)
+      ASSERT_THAT(write->value().error, testing::AnyOf("CLUSTERDOWN", "UNCERTAIN")) << "round " << round;
+    ASSERT_EQ(Client(cluster).Run(Get("{t}other"), owner).found, Values{"before"}) << "round " << round;
   }
   EXPECT_EQ(client.Run(Set("{t}other", "v"), owner).error, "");
 }
