@@ -12,13 +12,16 @@ struct Second {
     Coverage coverage = Coverage::kWhole;
     uint64_t before = 0;  // These two are as in Timeline::Verdict.
     uint64_t after = 0;
-    LogIndex timed_after = 0;            // As in the chain of `pieces`.
-    std::vector<archive::Piece> pieces;  // From the one in which the second begins to the one in which it ends.
+    LogIndex timed_after = 0;                 // As in the chain of `pieces`.
+    std::vector<archive::Piece> pieces;       // From the one in which the second begins to the one in which it ends.
+    std::optional<archive::Section> earlier;  // The one before them.
+    archive::Section later;                   // The one from which they were traced back.
   };
 
   std::vector<Shard> shards;
   bool has_gap = false;
   bool has_hole = false;                 // Some shard's gap is yet to come when it ends.
+  bool demoted = true;                   // All of the shards had given way to another site throughout.
   UnixMs next = UINT64_MAX;              // The next second of the era that may have an entry.
   std::optional<RestorePoint> next_era;  // Where the first of the shards goes on, if there is none.
 };
