@@ -38,6 +38,7 @@ These are the [journal](../README.md)'s pages on the cost of requests, overload,
 | [Reads in stages](../staged-reads.md) | decision | current |
 | [Staged writes](../staged-writes.md) | decision | current |
 | [What the top costs on the rollout mix](../top-cost.md) | decision | current |
+| [What a wide cluster pays for its beats](../wide-clusters.md) | decision | current |
 | [What is left in the cost and the tail of a write](../write-costs.md) | decision | current |
 | [The floor under a write's p99, and what a record costs](../write-latency-floor.md) | decision | current |
 | [The write path: batching, and what the profiles showed](../write-path.md) | decision | current |
