@@ -32,6 +32,7 @@ These are the [journal](../README.md)'s pages on failure detection, placement, s
 | [Handing a top over before a planned move](../hand-off-before-a-move.md) | decision | current |
 | [Keeping a node's peers few](../locality.md) | decision | current |
 | [Names and machines](../machines.md) | decision | current |
+| [No more serving at format versions 2 and 3](../old-versions.md) | decision | current |
 | [One plan and one budget for moves](../one-plan.md) | decision | current |
 | [The owners' lease](../owner-lease.md) | decision | current |
 | [When a shard may change](../pace.md) | decision | current |

@@ -33,7 +33,6 @@ These are the [journal](../README.md)'s pages on expiry, remembered versions and
 |---|---|
 | [E1. One wrong wall clock ended an owner's lease](../bugs/E1-a-wrong-wall-clock-ended-the-lease.md) | fixed in part |
 | [HW7, HW2, HW12, V13. A time in doubt was believed](../bugs/HW7-HW2-HW12-V13-a-time-in-doubt-was-believed.md) | fixed in part |
-| [QC1, QC2. `confirm-time` beside nodes of 0.4.0, and on full disks](../bugs/QC1-QC2-confirm-time-beside-old-nodes-and-full-disks.md) | fixed in part |
 | [ST2 to ST7. What the fixes of time left, and what they cost](../bugs/ST2-ST7-what-the-fixes-of-time-left.md) | fixed in part |
 | [UC1, UC2, UC6, UC7, UC8, UC11, UC12. Each node trusted its own boot clock](../bugs/UC1-UC2-UC6-UC7-UC8-UC11-UC12-a-boot-clock-was-trusted.md) | fixed in part |
 | [V13: Keys expired late once fast clocks were put right](../bugs/V13-keys-expired-late-after-fast-clocks.md) | fixed in part |
@@ -53,6 +52,7 @@ These are the [journal](../README.md)'s pages on expiry, remembered versions and
 | [O30. After one salvage under a clock past 2109, a returning holder deleted the only copy](../bugs/O30-a-salvage-under-a-clock-past-2109.md) |
 | [OP1, CO1. Lowering `keep_versions_for` ended the versions of keys that had already expired](../bugs/OP1-CO1-a-lower-setting-ended-versions-of-expired-keys.md) |
 | [PC1. Just after the clocks stepped back, a future deadline deleted its key](../bugs/PC1-a-step-back-deleted-keys-with-future-deadlines.md) |
+| [QC1, QC2. `confirm-time` beside nodes of 0.4.0, and on full disks](../bugs/QC1-QC2-confirm-time-beside-old-nodes-and-full-disks.md) |
 | [R13. A version was shown past its deadline while the owner was slow](../bugs/R13-a-version-shown-past-its-deadline.md) |
 | [RC2, RC4, ST1. Steps back that raised no doubt in time](../bugs/RC2-RC4-steps-back-that-raised-no-doubt.md) |
 | [UC4, TS1. A doubt about the time changed new deadlines, and `confirm-time` could confirm the wrong clocks](../bugs/UC4-TS1-spans-and-confirmations-in-a-doubt.md) |
