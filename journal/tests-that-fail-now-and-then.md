@@ -161,10 +161,10 @@ Both had about 82 MiB before the values of 15 MiB. So the excess is not new. Its
 
 ## Three scripts that a redraw failed
 
-[end-versions-2-and-3.patch](patches/end-versions-2-and-3.patch) starts new nodes at format version 4, and so redraws every script. It has its own page inside it. It was set aside because the first two of these then fail.
+[Starting new nodes at format version 4](old-versions.md) redrew every script, and these three failed.
 
-| Test | Failures in 16 shifts, without and with the patch | Cause |
+| Test | Failures in 16 shifts, before and after | Cause |
 |---|---|---|
 | `NoisyLinks.LookupsGoRoundANoisyHolder` | 12 and 15 | The median is 21 or 24 ms. We infer that it is the [owner that has asked only one holder](noisy-links.md) |
-| `Seeds/RaggedStop.EveryShardServesWithoutOneWriteNode/9` | 0 and 0, but it fails with no shift | One shard waits for the absent node. It looks like the case above |
-| `UnheardRefusal.NoWriteIsAcceptedBehindItInTheSameTurn` | 10 and 12 | The node hangs up before it has answered every write. The patch lets the test allow that, and read the key to see that none ran. It then passes all 16 |
+| `Seeds/RaggedStop.EveryShardServesWithoutOneWriteNode/9` | 0 and 0, but it fails with no shift | A real bug, and not the case above, as we first thought. The leader gave its waiver, since the candidate had heard a mark of each member. The next candidate, which had the waiver, lacked one of those, and waited for ever. We infer that it came from a party to an abandoned proposal. A candidate now inherits the marks that the last one on its node heard. One on another node still does not |
+| `UnheardRefusal.NoWriteIsAcceptedBehindItInTheSameTurn` | 10 and 12 | The node hangs up before it has answered every write. The test now allows that, and reads the key to see that none ran. It then passes all 16 |

@@ -23,7 +23,6 @@ Begin a new patch with a line such as `Base: 016d6a7b. Result: No gain.`, and na
 | [deadest-first](deadest-first.patch) | f571137c | The earlier order of reclaiming, which wrote more. | [What overwrites of large values cost](../large-values.md) |
 | [direct-deep-writes](direct-deep-writes.patch) | b4112bf7 | Cheaper in a small test, and dearer in a cluster. | [What overwrites of large values cost](../large-values.md) |
 | [direct-writers-at-the-beat](direct-writers-at-the-beat.patch) | 6acc4d9a | Saved a few percent of CPU, and cost 1 to 3 ms. | [What packets cost in the rollout mix](../packets.md) |
-| [end-versions-2-and-3](end-versions-2-and-3.patch) | eae28e29 | Serves only at format version 4 and later, and opens all stored data; but its new draws fail two scripts that depend on chance. | [Tests that fail now and then](../tests-that-fail-now-and-then.md) |
 | [every-offer-lacks-room](every-offer-lacks-room.patch) | aa29f936 | Forces a rare path. The checker found nothing. | [H14. A merge disk that debt had filled was never freed by deleting keys](../bugs/H14-deleting-never-frees-a-full-merge-disk.md) |
 | [expand-on-read-workers](expand-on-read-workers.patch) | 628afe93 | No gain that could be measured. | [Restarting in debt](../restart-in-debt.md) |
 | [failover-trace](failover-trace.patch) | cb4e8b2e | A trace of each step of a failover, for measuring only. | [One plan and one budget for moves](../one-plan.md) |

@@ -85,6 +85,7 @@ void ShardLog::OnMapChanged(const ShardEntry& entry) {
   const Epoch wanted = entry.proposal ? entry.proposal->next.epoch : Epoch{};
   if (candidate_ && candidate_->proposal().next.epoch != wanted) {
     if (leader_ && leader_->epoch() == candidate_->proposal().next.epoch) StopLeading(leader_->epoch().number);
+    heard_marks_ = candidate_->marks();
     candidate_.reset();
   }
   if (entry.proposal && entry.proposal->next.owner() == self && wanted != last_stood_) Stand(entry, *entry.proposal);
@@ -117,7 +118,8 @@ void ShardLog::Stand(const ShardEntry& entry, const Proposal& proposal) {
                            listener_.RecallCheckpoint(shard_, logged, left, std::move(done));
                          },
                          [this](NodeId owner, Task done) { listener_.PrepareMove(shard_, owner, std::move(done)); }};
-  candidate_ = std::make_unique<Candidate>(context_, shard_, entry.active, proposal, std::move(hooks), unopened_);
+  candidate_ = std::make_unique<Candidate>(context_, shard_, entry.active, proposal, std::move(hooks), unopened_,
+                                           std::exchange(heard_marks_, {}));
   unopened_.insert(epoch);
   if (RestsOnItsOwner(proposal.next)) context_.store.NoteUnopened(shard_, epoch);
   if (!stays || context_.runtime.Chaos("log.no_guess")) return;

@@ -95,6 +95,7 @@ class ShardLog {
   CommitPoint led_;                  // The last epoch that it served and no longer does.
   std::set<Epoch> unopened_;         // Its own proposals that it has never reported as opened.
   std::unique_ptr<Candidate> candidate_;
+  WatermarkCheck::Words heard_marks_;       // By a candidate that was replaced, for the next one.
   std::unique_ptr<Candidate> second_look_;  // Repeats the seals of the leader's epoch, while that can't open.
   Instant sealed_at_;                       // When they were last answered.
   Waiver would_open_with_ = Waiver::kNone;  // By those answers, only this is lacking.

@@ -29,13 +29,14 @@ bool HasLog(const SealedEpoch& sealed) {
 }  // namespace
 
 Candidate::Candidate(LogContext& context, ShardId shard, const std::optional<Placement>& active, Proposal proposal,
-                     Hooks hooks, std::set<Epoch> abandoned)
+                     Hooks hooks, std::set<Epoch> abandoned, WatermarkCheck::Words marks)
     : context_(context),
       shard_(shard),
       proposal_(std::move(proposal)),
       hooks_(std::move(hooks)),
       began_(context.runtime.Now()),
-      abandoned_(std::move(abandoned)) {
+      abandoned_(std::move(abandoned)),
+      watermark_check_(std::move(marks)) {
   if (active) Learn(*active, true);
   if (const auto& remembered = context_.store.memory(shard).active) Learn(*remembered, true);
   if (proposal_.unsettled) Learn(*proposal_.unsettled, false);

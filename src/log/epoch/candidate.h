@@ -34,11 +34,13 @@ class Candidate {
     Callback<NodeId, Task> prepare_move;
   };
 
-  // `abandoned` are earlier proposals that are known never to become active.
+  // `abandoned` are earlier proposals that are known never to become active. `marks` are those that the last
+  // candidate heard, maybe from parties to those, whom this one will not ask. Its waiver may rest on them.
   Candidate(LogContext& context, ShardId shard, const std::optional<Placement>& active, Proposal proposal, Hooks hooks,
-            std::set<Epoch> abandoned = {});
+            std::set<Epoch> abandoned = {}, WatermarkCheck::Words marks = {});
 
   const Proposal& proposal() const { return proposal_; }
+  const WatermarkCheck::Words& marks() const { return watermark_check_.words(); }
   // The number of a later proposal that makes this one hopeless, or zero.
   uint64_t outbid_by() const { return outbid_by_; }
   // Says what it waits for, once it has been stuck for a while.

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <set>
+#include <utility>
 #include <vector>
 
 #include "log/protocol/succession.h"
@@ -12,6 +13,16 @@ namespace tercet {
 // What their peers say of how far the parties to earlier epochs had synced their logs. It does no I/O.
 class WatermarkCheck {
  public:
+  struct Word {
+    LogPosition position = 0;
+    std::set<Process> keepers;
+  };
+  using Words = std::map<Incarnation, Word>;
+
+  // A mark stays true, so a check may begin with those that an earlier one has heard. That a keeper had none does not.
+  explicit WatermarkCheck(Words earlier = {}) : words_(std::move(earlier)) {}
+  const Words& words() const { return words_; }
+
   void Hear(const Process& keeper, const std::vector<SyncWatermark>& marks);
 
   // A party whose disk ends before a mark no longer vouches. Returns the marks that have now shown that.
@@ -28,15 +39,10 @@ class WatermarkCheck {
   bool SinglesOutOneImage(const SealedEpoch& sealed) const;
 
  private:
-  struct Word {
-    LogPosition position = 0;
-    std::set<Process> keepers;
-  };
-
   bool HasMarkElsewhere(const Process& party) const;
   bool AllKeepersHeard(const SealedEpoch& sealed, const Process& party) const;
 
-  std::map<Incarnation, Word> words_;
+  Words words_;
   std::set<NodeId> heard_;  // Those that had a mark of anyone. The others may have lost theirs.
   std::vector<NodeId> contradicted_;
 };
