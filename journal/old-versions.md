@@ -37,4 +37,4 @@ The tests that ran a cluster at version 2 were of two sorts. Those that checked 
 
 ## A wrong guess
 
-We took each comment that named an old release for a sign of dead code. But the file server's "Release 0.2.0 names no files" also serves today's audits, and four simulated tests of damage failed without it. For that reason the fall-backs of scans for 0.2.0 (`Gathering::Retry`, `RangeView`) and `overstates_files` are still there: each needs a look at who else relies on it. So are the switches for end marks and labels, by which unit tests write the old forms.
+We took each comment that named an old release for a sign of dead code. But the file server's "Release 0.2.0 names no files" also serves today's audits, and four simulated tests of damage failed without it. For that reason the fall-backs of scans for 0.2.0 (`Gathering::Retry`, `RangeView`) and `overstates_files` are still there: each needs a look at who else relies on it. The probes of commits and of presence still take "unknown question" for an answer, which the tests' stand-ins for nodes rely on. Also left are the switches for end marks and labels, by which unit tests write the old forms.

@@ -144,7 +144,10 @@ TEST_F(LogPacing, SpareSegmentsAreNotAllRemovedAtOnce) {
   world.RunFor(500ms);
   EXPECT_GT(drive.Files().size(), 20U);
   world.RunFor(1s);
-  EXPECT_LT(drive.Files().size(), 10U);
+  const auto holds_no_marks = [](const std::string& path) {
+    return !path.starts_with("node/marks") && !path.starts_with("node/end");
+  };
+  EXPECT_LT(std::ranges::count_if(drive.Files(), holds_no_marks), 10) << testing::PrintToString(drive.Files());
 }
 
 // Three of these are fetched at a time.

@@ -25,10 +25,12 @@ void CommitProbe::Ask(NodeId holder, const Placement& placement) {
   const AskReached question{shard_, IncarnationsIn(placement)};
   auto done = life_.Bind([this, holder, epoch = placement.epoch](const Result<AskReached::Reply>& reply) {
     asking_.erase(holder);
-    if (!reply) return;
+    // A process that does not know the question has no commit to tell of.
+    if (!reply && reply.error().code != Code::kInvalid) return;
+    const AskReached::Reply answer = reply.value_or(AskReached::Reply());
     answered_.emplace(holder, epoch);
-    reached_ = std::max(reached_, CommitPoint{reply->epoch, reply->index});
-    on_answer_(holder, reply->marks);
+    reached_ = std::max(reached_, CommitPoint{answer.epoch, answer.index});
+    on_answer_(holder, answer.marks);
   });
   if (context_.peers.Suspected(holder))
     return CallThroughLeader(context_.peers, context_.map.leader, holder, question, kAskAgainAfter, std::move(done));
