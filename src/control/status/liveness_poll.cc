@@ -30,7 +30,7 @@ void LivenessPoll::Ask(uint64_t round, const Process& process) {
   const auto take = [this, round, process](const Result<AskPresence::Reply>& reply) {
     const auto found = rounds_.find(round);
     if (found == rounds_.end()) return;
-    // That error is the answer of release 0.4.0, which does not know the question.
+    // A process that does not know the question has shown that it is there.
     if (!reply && reply.error().code != Code::kInvalid)
       return runtime_.After(kAskAgainAfter, life_.Bind([this, round, process] { Ask(round, process); }));
     Absentees& absentees = found->second.absentees;

@@ -25,7 +25,7 @@ void CommitProbe::Ask(NodeId holder, const Placement& placement) {
   const AskReached question{shard_, IncarnationsIn(placement)};
   auto done = life_.Bind([this, holder, epoch = placement.epoch](const Result<AskReached::Reply>& reply) {
     asking_.erase(holder);
-    // That error comes from release 0.2.0, which does not know the question.
+    // A process that does not know the question has no commit to tell of.
     if (!reply && reply.error().code != Code::kInvalid) return;
     const AskReached::Reply answer = reply.value_or(AskReached::Reply());
     answered_.emplace(holder, epoch);
