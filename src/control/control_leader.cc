@@ -77,13 +77,15 @@ ControlLeader::ControlLeader(Runtime& runtime, Peers& peers, const ControllerOpt
       ticker_(runtime, kTick, [this] { Tick(); }) {
   if (!records.cluster) return;
   const ClusterRecord cluster = memory.Signed(*records.cluster);
-  if (cluster.secret_check != records.cluster->secret_check) metadata_store.Put(ClusterKey(), EncodeRecord(cluster));
+  // An earlier release's record stays as it is until its version is raised, which stores the check too.
+  if (cluster.secret_check != records.cluster->secret_check && cluster.version >= options.build.versions.oldest)
+    metadata_store.Put(ClusterKey(), EncodeRecord(cluster));
   Listen(cluster, records.shards);
 }
 
 void ControlLeader::SignCluster() {
   const uint64_t check = memory_.Signed(cluster_).secret_check;
-  if (cluster_.cluster_id != 0 && std::exchange(cluster_.secret_check, check) != check)
+  if (cluster_.cluster_id != 0 && std::exchange(cluster_.secret_check, check) != check && !upgrader_.Outdated())
     metadata_store_.Put(ClusterKey(), EncodeRecord(cluster_));
 }
 

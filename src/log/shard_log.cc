@@ -88,6 +88,9 @@ void ShardLog::OnMapChanged(const ShardEntry& entry) {
     heard_marks_ = candidate_->marks();
     candidate_.reset();
   }
+  // A mark also confirms a disk, and one from before the shard last served would confirm an old image.
+  const Epoch active = entry.active ? entry.active->epoch : Epoch{};
+  if (std::exchange(heard_under_, active) != active || !entry.proposal) heard_marks_.clear();
   if (entry.proposal && entry.proposal->next.owner() == self && wanted != last_stood_) Stand(entry, *entry.proposal);
   if (ended_ && entry.active && entry.active->epoch > ended_->epoch) ended_.reset();
 }

@@ -96,6 +96,7 @@ class ShardLog {
   std::set<Epoch> unopened_;         // Its own proposals that it has never reported as opened.
   std::unique_ptr<Candidate> candidate_;
   WatermarkCheck::Words heard_marks_;       // By a candidate that was replaced, for the next one.
+  Epoch heard_under_;                       // The active epoch then.
   std::unique_ptr<Candidate> second_look_;  // Repeats the seals of the leader's epoch, while that can't open.
   Instant sealed_at_;                       // When they were last answered.
   Waiver would_open_with_ = Waiver::kNone;  // By those answers, only this is lacking.

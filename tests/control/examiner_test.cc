@@ -360,6 +360,34 @@ TEST_F(TwoNodesOnEachMachine, TimeThatIsStolenFromAllOrInShortSpellsMovesNothing
   EXPECT_EQ(rig.proposals(), settled);
 }
 
+TEST_F(TwoNodesOnEachMachine, StolenTimeThatSpreadsToAllNeverEmptiesASecondMachine) {
+  StartClients();
+  for (int node = 1; node <= 16; ++node) {
+    stolen.push_back("write-" + std::to_string(node));
+    Run(20, {});
+    const auto emptied = [this](const std::string& name) { return rig.Owned(name) == 0; };
+    ASSERT_LE(std::ranges::count_if(stolen, emptied), 2) << node;
+  }
+  Run(120, {});
+  for (const std::string& name : stolen) EXPECT_GT(rig.Owned(name), 0) << name;
+}
+
+class TwoOwners : public Examination {
+ protected:
+  TwoOwners() : Examination(2) {}
+};
+
+TEST_F(TwoOwners, EachLogKeepsThreeMembersThoughEveryRoleHasAStarvedNode) {
+  StartClients();
+  for (const char* name : {"write-1", "backup-1", "merge-1"}) VitalsOf(name).stolen_percent = 60;
+  for (int second = 0; second < 60; ++second, rig.world.RunFor(1s))
+    ASSERT_EQ(rig.Count([](const Placement& placement) { return placement.members.size() == 3; }), 64);
+  EXPECT_EQ(rig.Owned("write-2"), 64);
+  const uint64_t proposals = rig.proposals();
+  rig.world.RunFor(5min);
+  EXPECT_EQ(rig.proposals(), proposals);
+}
+
 TEST_F(TwoNodesOnEachMachine, StolenTimeNamesHoldersAndTakesABackupsVotesButNoFiles) {
   StartClients();
   const auto files = rig.StatusOf("backup-1")["shards"];

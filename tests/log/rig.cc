@@ -25,6 +25,7 @@ LogNode::LogNode(Runtime& runtime, const std::string& name, const ClusterMap& ma
                  .Listen({name, kPort}, [this](std::unique_ptr<Stream> stream) { peers.Accept(std::move(stream)); })
                  .value();
   if (logs.Recover().value()) identity.incarnations.clear();
+  NoteLogEnd(identity, logs.store().wal().recovered_position());
   identity.incarnations.push_back(peers.self().incarnation);
   EXPECT_TRUE(SaveIdentity(runtime.disk(), identity));
   log().SetConsumer(this);

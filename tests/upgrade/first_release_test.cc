@@ -260,6 +260,33 @@ TEST_P(SecondRelease, RebuildsABlankControlPlane) {
   ExpectEveryValueRight();
 }
 
+// Such a folder does not say how old it is, so its node does not wait on the doorstep.
+TEST_P(SecondRelease, ANodeWithADamagedIdentityRaisesNoVersionAndLosesNothing) {
+  const std::string damaged = cluster_.Nodes().at(GetParam());
+  sim::DiskImage image = disks_.at(damaged);
+  image.files.at("node/identity").back() ^= 1;
+  cluster_.host(damaged).drive().Restore(image);
+  for (const std::string& name : {damaged, std::string("control-1")}) ASSERT_TRUE(Succeeded(cluster_.Start(name)));
+  world_.RunFor(20s);
+  EXPECT_TRUE(EtcdUntouched() && Untouched("control-1"));
+
+  StartAll();
+  if (!cluster_.AwaitHealthy(20s)) {
+    EXPECT_THAT(cluster_.Salvage().value(), HasSubstr("a member's lost disk"));
+  }
+  ExpectEveryValueRight();
+}
+
+TEST_P(SecondRelease, NodesThatWereAwayWhileTheVersionRoseRejoin) {
+  for (const std::string& name : {cluster_.Nodes().at(GetParam()), std::string("control-1")})
+    ASSERT_TRUE(Succeeded(cluster_.Start(name)));
+  world_.RunFor(60s);
+  ASSERT_EQ(cluster_.Status().value().at("version"), ThisBuild().versions.oldest);
+  StartAll();
+  ExpectEveryValueRight();
+  ExpectEveryVersionRight();
+}
+
 TEST_P(SecondRelease, OpensWithCrashesThroughout) { OpenWithCrashesThroughout(); }
 
 INSTANTIATE_TEST_SUITE_P(Seed, SecondRelease, testing::Range<uint64_t>(0, 6), testing::PrintToStringParamName());

@@ -19,7 +19,7 @@ class WatermarkCheck {
   };
   using Words = std::map<Incarnation, Word>;
 
-  // A mark stays true, so a check may begin with those that an earlier one has heard. That a keeper had none does not.
+  // A check may begin with marks that an earlier one has heard, if the shard has not served since.
   explicit WatermarkCheck(Words earlier = {}) : words_(std::move(earlier)) {}
   const Words& words() const { return words_; }
 
