@@ -36,5 +36,22 @@ TEST_F(Beat, AnOwnerSyncsItsOwnStreamTogetherWithTheOneThatItFollows) {
 // It takes two flushes to learn when the next is due.
 TEST_F(Beat, SoDoOwnersThatAreBusyForLongAfterTheBeat) { EXPECT_LE(SyncsAt(SyncPace::kStream, 2ms), 2 * (kBeats + 2)); }
 
+TEST_F(Beat, AFlushThatComesLateInItsBeatDoesNotWaitForThoseOfTheNext) {
+  const auto flush = [this](char owner, ShardId shard) {
+    node(owner).logs.AtPace(SyncPace::kStream, [&] { node(owner).logs.AppendWrites(shard, "w", false, {}); });
+  };
+  uint64_t synced_early = 0;  // Before the next beat's gathering ends.
+  for (uint64_t i = 0; i < kBeats; ++i, world.RunFor(2 * kFlushBeat)) {
+    world.RunFor(kFlushBeat - SinceBeat(node('a').runtime, kFlushBeat) + 2800us);
+    const uint64_t before = world.counter("log.syncs");
+    flush('a', 0);
+    world.RunFor(1200us);
+    flush('b', 1);
+    world.RunFor(1ms);
+    synced_early += world.counter("log.syncs") - before;
+  }
+  EXPECT_GT(synced_early, 3 * kBeats / 2);  // Two each time, but for slow syncs.
+}
+
 }  // namespace
 }  // namespace tercet::beat_test

@@ -231,9 +231,10 @@ void Wal::GatherStreams(NodeId arrived) {
   arrivals_.Note(arrived, now);
   if (due_ || open_->empty()) return;
   if (!gathering_since_) gathering_since_ = now;
-  const Instant until = *gathering_since_ + kLongestGathering;
-  const Duration left = std::max(kGathering - SinceBeat(runtime_, kFlushBeat),
-                                 arrivals_.AnyExpected(now, until) ? until - now : Duration());
+  // Behind a long link, this beat's flushes come so late that the next beat's would be in reach too.
+  const Duration since_beat = SinceBeat(runtime_, kFlushBeat);
+  const Instant until = std::min(*gathering_since_ + kLongestGathering, now - since_beat + kFlushBeat);
+  const Duration left = std::max(kGathering - since_beat, arrivals_.AnyExpected(now, until) ? until - now : Duration());
   if (left <= Duration()) return RequestFlush();
   gathering_.Reset();
   runtime_.After(left, gathering_.Bind([this] { RequestFlush(); }));
