@@ -17,6 +17,8 @@ constexpr Duration kHedgeAfter = 20ms;
 // A node that keeps answering other messages is only busy, and asking twice would add to the load.
 constexpr Duration kHedgeBusyAfter = 100ms;
 constexpr Duration kAvoidSlowFor = 1s;
+// What is hoped of holders that have not been timed lately. A reader that asks only one would never find a quicker.
+constexpr Duration kUntriedAnswerTime = kHedgeAfter / 4;
 constexpr Duration kRoundPause = 20ms;
 constexpr Duration kAskAgainAfter = 200ms;  // The query or its answer may have been lost.
 constexpr int kLateFactor = 3;              // Times a holder's usual time to answer.
@@ -396,7 +398,8 @@ void RemoteReader::OnReply(NodeId node, const Batch& batch, Instant sent_at, Res
         quickest = std::min(quickest.value_or(Duration::max()), target.pace.usual_answer_time());
     }
     // A later answer is left to the hedge. It may as well have waited for this node's own loop.
-    if (const Duration took = now - sent_at; quickest && took < kHedgeAfter && pace.Trails(took, *quickest))
+    const Duration took = now - sent_at;
+    if (took < kHedgeAfter && pace.Trails(took, quickest.value_or(kUntriedAnswerTime)))
       targets_[node].slow_until = now + kAvoidSlowFor;
   }
   AdvanceLine(node);
