@@ -138,6 +138,17 @@ TEST_F(Resize, LaggingBackupLosesItsVoteAndKeepsItsFiles) {
   EXPECT_EQ(rig.proposals(), proposals);
 }
 
+TEST_F(Resize, BackupKeepsItsVoteIfItLagsOnlyOwnersWhoseLoopsAreLate) {
+  for (const char* name : {"write-1", "write-2"}) rig[name].node->base.load.vitals.loop_delay_us = 60'000;
+  rig.world.RunFor(1s);
+  rig.stage.lagging.insert(NodeIdOf("backup-1"));
+  rig.world.RunFor(10s);
+  EXPECT_GT(rig.StatusOf("backup-1")["log_shards"], 0);
+  for (const char* name : {"write-1", "write-2"}) rig[name].node->base.load.vitals.loop_delay_us = 0;
+  rig.world.RunFor(5s);
+  EXPECT_EQ(rig.StatusOf("backup-1")["log_shards"], 0);
+}
+
 TEST_F(Resize, FullWriteNodeLosesItsLogsUntilItHasRoom) {
   rig["write-1"].node->base.load.disk_full = true;
   rig.world.RunFor(1s);

@@ -192,8 +192,9 @@ void SlowNodeDetector::OnReport(NodeId node, const NodeReport& report) {
     chart.gaining_until = now + kWorkingIn;
   const bool in_outage = InOutage(node);
   chart.outage_link_delay_us = in_outage ? std::max(chart.outage_link_delay_us, report.load.vitals.link_delay_us) : 0;
-  // The word of an owner that is slow, or was cut off, says little of others.
-  if (chart.slow_since || in_outage) return;
+  // The word of an owner that is slow, or was cut off, says little of others. A loop that is late with work is not
+  // named, but it too is late to feed its members and to hear them.
+  if (chart.slow_since || in_outage || Harms(DelaysOf(report.load.vitals).loop)) return;
   for (const ShardReport& shard : report.shards) {
     for (const NodeId id : shard.lagging) {
       const Node* member = roster_.Find(id);
