@@ -136,7 +136,7 @@ void Outbox::FlushUpTo(Priority priority) {
 
 void Outbox::EndPiece(Queue& queue) {
   const std::string_view piece = std::exchange(queue.piece_, {});
-  if (piece.size() < kLeastSharedBytes) {
+  if (piece.empty() || (piece.size() < kLeastSharedBytes && !runtime_.Chaos("log.share_small_piece"))) {
     queue.run_.append(piece);
   } else {
     EndRun(queue);

@@ -59,7 +59,7 @@ class Outbox {
   const Detours& detours() const { return detours_; }
 
  private:
-  static void EndPiece(Queue& queue);
+  void EndPiece(Queue& queue);
   static void EndRun(Queue& queue);
   void Note(Queue& queue, Priority priority);
   void AwaitSlowBeat();

@@ -51,7 +51,7 @@ void Sequencer::Send(const LogProgress& progress, Outbox::Queue& to, const Recor
 std::span<const ShardId> Sequencer::InOrderOfFollowers(std::span<const ShardId> shards) {
   // The pieces of so few would be small, and copied anyway.
   constexpr size_t kLeastOrdered = 32;
-  if (shards.size() < kLeastOrdered) return shards;
+  if (shards.size() < kLeastOrdered && !context_.runtime.Chaos("log.order_small_flush")) return shards;
   ranks_.clear();
   for (const ShardId shard : shards) {
     const LogProgress::Lead& lead = context_.tracks[shard].lead;

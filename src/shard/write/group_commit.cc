@@ -103,7 +103,7 @@ void GroupCommit::Flush() {
   gauge_.OnFlush(runtime_.Now(), waiting_writes_, overlapped_);
   pacer_.OnFlush({now, runtime_.WallClock(), waiting_writes_, stream_, waited_long});
   lone_writers_.OnFlush();
-  heavy_ = waiting_writes_ >= kHeavyWrites * (beat_ / kFlushBeat);
+  heavy_ = waiting_writes_ >= kHeavyWrites * (beat_ / kFlushBeat) || runtime_.Chaos("write.heavy_flush");
   if (heavy_) runtime_.ExpectStream(2 * kLongestStreamWait);
   stream_ = heavy_ || gauge_.streaming() || (pacer_.beat() > kFlushBeat && !hurried_);
   hurried_ = false;
