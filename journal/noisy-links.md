@@ -33,8 +33,11 @@ half as long again as another's, and 2 ms more.
 
 The first form of that rule also counted answers of over 20 ms, and went round a holder that it had none to compare with.
 A test with a stuttering owner and two slow links then saw that owner relieved 3 s later. We infer that it took its own
-stalls for its holders' and tried a slower one. Both parts were dropped, so an owner that has asked only one holder lately
-still needs a hedge to leave it.
+stalls for its holders' and tried a slower one. Both parts were dropped, so an owner that had asked only one holder lately
+needed a hedge to leave it. That made the last figure 20 or 23 ms by the seed, and its test failed with 11 of 16 seeds. The
+test of the stuttering owner turned out to [fail with a fifth of its seeds anyway](trying-the-write-path.md). So the second
+part is back: holders that have not been timed lately are taken to answer in 5 ms. All 16 seeds then gave 20.5 to 21.2 ms.
+The price is that an owner whose only timed holder takes 10 to 20 ms asks another for a second, about every ten seconds.
 
 What is left is three round trips in a row, to the owner, to the holder and to the partner. Each counts at about the
 slowest of its kind in the last few milliseconds. The beat adds 2 ms, and the gateway and the sync about as much each. A

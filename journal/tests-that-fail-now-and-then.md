@@ -165,6 +165,6 @@ Both had about 82 MiB before the values of 15 MiB. So the excess is not new. Its
 
 | Test | Failures in 16 shifts, without and with the patch | Cause |
 |---|---|---|
-| `NoisyLinks.LookupsGoRoundANoisyHolder` | 12 and 15 | The median is 21 or 24 ms. We infer that it is the [owner that has asked only one holder](noisy-links.md) |
+| `NoisyLinks.LookupsGoRoundANoisyHolder` | 12 and 15 | The median is 21 or 24 ms. It was the [owner that had asked only one holder](noisy-links.md), and is fixed |
 | `Seeds/RaggedStop.EveryShardServesWithoutOneWriteNode/9` | 0 and 0, but it fails with no shift | One shard waits for the absent node. It looks like the case above |
 | `UnheardRefusal.NoWriteIsAcceptedBehindItInTheSameTurn` | 10 and 12 | The node hangs up before it has answered every write. The patch lets the test allow that, and read the key to see that none ran. It then passes all 16 |

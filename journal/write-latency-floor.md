@@ -82,8 +82,8 @@ Those and the figures with ± come from runs in which each change was switched a
 every change the same noise, but these runs overloaded their machine, whose disk stalled. So they say nothing of latency.
 
 Sorting every flush by its followers made three simulated tests fail: two of slow nodes, and a wide scan during a resize.
-They pass now that small flushes keep their order, which gain nothing by the sort. Either order is right, so those
-tests may rest on chance. That was not examined.
+They pass now that small flushes keep their order, which gain nothing by the sort. The order was not the cause:
+[each fails with some seeds in either order](trying-the-write-path.md), and did before.
 
 ## What is left
 

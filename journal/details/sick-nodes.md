@@ -38,7 +38,7 @@ A flooded link holds up the node's reports too. So when they stop and its neighb
 | `wrong-address` | It can't be reached at its `--advertise` | The same |
 | `full-disk` | Only the [room for draining](#full-disks) is left | Its ownership and votes, and enough files to have room again |
 | `slow-cpu`, `slow-link`, `slow-disk` | The delay is over 50 ms, and four times the median of its role. That of a link or a disk is also over twice the node's own loop's. The only node of a role is compared with all others, for 15 s | Reads of deep files, which go to other holders. Its ownership and votes only if it is [relieved](#when-a-slow-node-is-relieved) |
-| `trailing-log` | A backup trails the commit position by seconds; or it has applied the log over 2 s late for 10 s, and its backlog is not shrinking | Its votes, one backup at a time; in the second case, half of its files every 10 s |
+| `trailing-log` | A backup trails the commit position by seconds, says an owner whose own loop is not late; or it has applied the log over 2 s late for 10 s, and its backlog is not shrinking | Its votes, one backup at a time; in the second case, half of its files every 10 s |
 | `slow-merges` | It has held hand-offs back for 3 s, or has not been able to fetch them from an owner that it hears | Half of its files every 10 s |
 
 Files are dear to move. They leave a node that is behind only after another of its role has had room for 10 s with no copy under way.

@@ -40,6 +40,7 @@ These are the [journal](../README.md)'s pages on the simulator, the checkers, an
 | [The checker of commits](../commit-checker.md) | decision | current |
 | [Faults on real processes](../fault-suite.md) | decision | current |
 | [Checking histories: a graph across keys, a search within each](../history-checker.md) | decision | current |
+| [Trying the cheaper write path](../trying-the-write-path.md) | decision | current |
 
 ## Bugs that are not wholly fixed
 
