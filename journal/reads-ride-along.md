@@ -108,6 +108,9 @@ rule that a connection's reads keep their order, one seed in 60 failed. None fai
 The gateway can't tell eight callers who wait from one who does not, so they pay the price too. And nothing evens out which backups are
 members. After a backup has restarted, the other keeps all those places, and so gets all unhurried reads.
 
+The writes' p99 beside owners' reads is still not explained. In three local trials on a crowded machine it was 58, 84 and 99 ms with
+those reads, and 59, 92 and 77 with no reads, so the noise was too large to tell.
+
 ## What is left
 
 The read targets are missed, and no one function has over 6% of a role. These are µs of all servers, before the changes, on 256 shards.
