@@ -17,7 +17,8 @@ Three tests had failed when every flush was sorted. These are their failures in 
 
 - **A sound backup lost its votes** in five of the first test's seven. The hot shard's owner said that it trailed, and was
   believed, since a loop that is late with work is not named slow. An owner whose loop is over 100 ms late is now not
-  believed. That left 4 failures, and those that we read were of the owner itself being relieved.
+  believed. That left 4 failures, of which two were still a backup's. After a redraw there were 2, both of
+  [the owner itself](bugs/HS1-a-hot-owner-passes-for-slow.md).
 - **The stuttering owner is relieved** in the second test's failures too, but after 14 s and not 12. It has to wait for the
   trial of another node's relief, and its delay of 113 ms is barely over what counts as harm.
 - **The wide scan takes over 5 s** in the third, after which the client hangs up. Its disks take 100 ms a call.

@@ -63,6 +63,7 @@ These are the [journal](../README.md)'s pages on failure detection, placement, s
 | Bug | State |
 |---|---|
 | [H5. A leader that was cut from some nodes kept its lease](../bugs/H5-a-cut-off-leader-keeps-its-lease.md) | fixed in part |
+| [HS1. A hot shard can make its owner pass for slow](../bugs/HS1-a-hot-owner-passes-for-slow.md) | open |
 | [A control plane that remembered nothing guessed (KN4, KN5, KN6)](../bugs/KN4-a-blank-control-plane-guessed.md) | fixed in part |
 | [O52. A backup whose link is too thin for its files never sheds them](../bugs/O52-a-thin-backup-keeps-its-files.md) | open |
 | [R2, R7. Copies can share a host or a rack that nobody has named](../bugs/R2-R7-hosts-and-racks-that-nobody-names.md) | fixed in part |

@@ -18,16 +18,18 @@ def _broken_promises(case, **environment):
     return "\n".join(line for line in done.stdout.splitlines() if line.startswith("BROKEN: "))
 
 
-def simulate(case):
-    broken = _broken_promises(case)
-    promised(not broken, broken)
+def simulate(case, shifts=1):
+    """A bug that only most seeds show needs several `shifts` of the seed."""
+    for shift in range(shifts):
+        broken = _broken_promises(case, **({"TERCET_SEED_SHIFT": str(shift)} if shift else {}))
+        promised(not broken, broken)
 
 
-def simulate_with_control(case):
+def simulate_with_control(case, shifts=1):
     """For a case that asks `Triggered()`. Without its trigger, it must keep the promise."""
     if broken := _broken_promises(case, TERCET_NO_TRIGGER="1"):
         raise WrongReason(f"{case} fails without its trigger\n{broken}")
-    simulate(case)
+    simulate(case, shifts)
 
 
 @known("O1", seconds=5, strict=True)
