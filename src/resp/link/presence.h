@@ -37,7 +37,8 @@ struct Presence {
   bool StandsInFor(const Presence& other) const { return folder == other.folder || reach.HasPortOf(other.reach); }
   // Whether it may get them, and its folder can't tell how the other has ended.
   bool MayFollow(const Presence& other) const {
-    return follows == 0 ? reach.Overlaps(other.reach) : StandsInFor(other) && other.gateway > follows;
+    if (follows == 0) return reach.Overlaps(other.reach);
+    return folder == other.folder ? other.gateway > follows : reach.HasPortOf(other.reach);
   }
 
   friend bool operator==(const Presence&, const Presence&) = default;
@@ -46,7 +47,7 @@ struct Presence {
   Reach reach;
   bool stopped = false;  // In order, and no client has anything to repeat or to go on with.
   uint64_t folder = 0;   // Random. A copy gets another.
-  uint64_t follows = 0;  // Its folder knows of all runs up to this one. Zero if the folder is new.
+  uint64_t follows = 0;  // Its folder knows its own runs up to this one. Zero if the folder is new.
   bool cleared = false;  // Its search has ended, and so has the quarantine for any crash that it found.
 };
 

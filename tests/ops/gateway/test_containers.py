@@ -173,6 +173,20 @@ def test_another_port_hides_no_crash(pod):
     assert Client(elsewhere).ask("INCR visits").startswith("-UNCERTAIN")
 
 
+def test_a_used_folder_that_takes_the_port_of_an_older_gateway_hides_no_crash(pod):
+    """A spare is tried out at another port, and later stands in."""
+    first, spare = pod.start(pod.port), f"--data={pod.volume}/spare"
+    assert count(pod.address) == ":1"
+    elsewhere = pod.cluster.host, pod.cluster.port + 98
+    trial = pod.start("--listen={}:{}".format(*elsewhere), spare)
+    assert count(elsewhere) == ":2"
+    assert end(trial, signal.SIGTERM) == 0
+    assert Client(pod.address).ask("INCR visits") == ":3"
+    end(first, signal.SIGKILL)
+    pod.start(pod.port, spare)
+    assert Client(pod.address).ask("INCR visits").startswith("-UNCERTAIN")
+
+
 def test_a_crash_that_has_been_fenced_counts_at_no_later_start(pod):
     first = pod.start(pod.port)
     assert count(pod.address) == ":1"

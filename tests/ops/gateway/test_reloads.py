@@ -1,5 +1,6 @@
 """A gateway's process hands over to the next, and may go on beside it."""
 
+import ctypes
 import fcntl
 import os
 import select
@@ -10,7 +11,7 @@ import ssl
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import pytest
@@ -31,6 +32,21 @@ def unable_to_commit(cluster):
     finally:
         for name in frozen:
             cluster.resume(name)
+
+
+@contextmanager
+def one_thread_stopped(pid, name):
+    """Signals stop only whole processes, so it does as a debugger does."""
+    seize, interrupt, detach, any_thread = 0x4206, 0x4207, 17, 0x40000000
+    ptrace = ctypes.CDLL(None).ptrace
+    thread = next(int(task.name) for task in Path(f"/proc/{pid}/task").iterdir()
+                  if (task / "comm").read_text().strip() == name)
+    need(ptrace(seize, thread, None, None) == 0 and ptrace(interrupt, thread, None, None) == 0, "ptrace")
+    try:
+        os.waitpid(thread, any_thread)
+        yield
+    finally:
+        ptrace(detach, thread, None, None)
 
 
 def test_a_restart_keeps_every_connection_as_it_was(gateway):
@@ -303,6 +319,30 @@ def test_a_kill_finds_a_client_that_moves_long_after_the_reload(cluster, gateway
         time.sleep(0.002)
     for victim, (operator, _) in zip(victims, kills):
         reply = operator.line()
+        assert reply.startswith("-UNCERTAIN") or (reply == ":1" and victim.input.read().count(b"\n") <= 1)
+
+
+def test_a_kill_finds_a_client_that_has_left_one_process_and_not_reached_the_next(cluster, gateway):
+    """Threads take turns at new connections. So one victim is dealt to the stopped thread, and one operator is not."""
+    victims = [Client(gateway.address) for _ in range(2)]
+    numbers = [victim.ask("CLIENT ID")[1:] for victim in victims]
+    assert victims[0].ask("SET waits 0") == "+OK"
+    with ExitStack() as stopped:
+        with unable_to_commit(cluster):
+            for victim in victims:
+                victim.send("INCR waits\r\n")
+            assert gateway.start()[0] == 0
+            operators = [Client(gateway.address) for _ in range(2)]
+            assert [operator.ask("PING") for operator in operators] == ["+PONG"] * 2
+            stopped.enter_context(one_thread_stopped(gateway.pids[1], "tercet-gateway"))
+        await_end(gateway.pids[0])
+        time.sleep(1)  # The new process notices that it is alone.
+        for operator in operators:
+            operator.send("".join(f"CLIENT KILL ID {number}\r\n" for number in numbers))
+        served = select.select([operator.socket for operator in operators], [], [], 30)[0]
+        operator = next(operator for operator in operators if operator.socket in served)
+        replies = [operator.line() for _ in numbers]
+    for victim, reply in zip(victims, replies):
         assert reply.startswith("-UNCERTAIN") or (reply == ":1" and victim.input.read().count(b"\n") <= 1)
 
 
