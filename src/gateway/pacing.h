@@ -3,8 +3,7 @@
 // A packet, with the wake-ups at both its ends, costs as much as dozens of writes. So while a stream of writes passes
 // through a thread, clients that don't wait for each reply are served in rounds. A round reads their sockets and the
 // quiet links, and sends all that has come of it. There is one before each beat of the nodes, so a write loses at most
-// a beat each way. Clients that only read are read in every second round. Clients that wait for their replies are
-// served at once. See journal/gateway-rounds.md.
+// a beat each way. Clients that wait for their replies are served at once. See journal/gateway-rounds.md.
 
 #include <cstdint>
 
@@ -35,20 +34,17 @@ class RoundMembership {
  public:
   bool holds(Instant now) const { return now < until_; }
 
-  Duration period() const { return period_; }
-
-  void Join(Stream& stream, Instant now, Duration period = kFlushBeat) {
-    if (std::exchange(period_, period) == period && until_ - now > kStreamLingers / 2) return;
+  void Join(Stream& stream, Instant now) {
+    if (until_ - now > kStreamLingers / 2) return;
     until_ = now + kStreamLingers;
-    stream.ReadAtBeats(kStreamLingers, period);
+    stream.ReadAtBeats(kStreamLingers);
   }
   void Leave(Stream& stream) {
-    if (std::exchange(until_, {}) != Instant()) stream.ReadAtBeats({}, period_);
+    if (std::exchange(until_, {}) != Instant()) stream.ReadAtBeats({});
   }
 
  private:
   Instant until_;
-  Duration period_ = kFlushBeat;
 };
 
 // What a client's recent input says of its patience.
@@ -74,8 +70,7 @@ class ClientPace {
   bool patient(Instant now) const { return now < overlaps_until_ && !eager(now); }
   // Whether it sends batch upon batch.
   bool eager(Instant now) const { return now < eager_until_; }
-  // A client's reads are few for each packet, and have no beat to meet.
-  Duration period(Instant now) const { return now < writes_until_ ? kFlushBeat : 2 * kFlushBeat; }
+  bool only_reads(Instant now) const { return now >= writes_until_; }
   bool pipelines(Instant now) const { return now < pipelines_until_; }
 
  private:

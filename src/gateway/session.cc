@@ -145,7 +145,7 @@ size_t Session::OnInput(const Bytes& input) {
   input_.Clear();
   if (const uint64_t received = consumed_ + input.size(); received > received_) {
     dispatcher_.connection_tracker().OnInput(received, consumed_ == received_ && dispatcher_.at_rest(),
-                                             in_round ? rounds_.period() : Duration());
+                                             in_round ? kFlushBeat : Duration());
     dispatcher_.quarantine_check().OnInput();
     orders().outage_clock().OnArrival(received, context_.now);
     if (AwaitsProof() && consumed_ == received_) NoteReading();
@@ -162,7 +162,7 @@ size_t Session::OnInput(const Bytes& input) {
   closing_ |= dispatcher_.card().killed();
   const uint64_t reads = context_.reads;
   const uint64_t writes = context_.writes;
-  orders().SetPace(pace_, in_round, in_round && rounds_.period() > kFlushBeat);
+  orders().SetPace(pace_, in_round, in_round && pace_.only_reads(context_.now));
   const size_t consumed = closing_ ? 0 : Consume(input);
   seen.reads = context_.reads - reads;
   seen.writes = context_.writes - writes;
@@ -369,7 +369,7 @@ void Session::JoinOrLeaveRounds() {
   if (input_.bytes() > kSmallBytes || !(patient || only_writes)) {
     rounds_.Leave(*stream_);
   } else if (patient || dispatcher_.idle()) {
-    rounds_.Join(*stream_, now, pace_.period(now));
+    rounds_.Join(*stream_, now);
   }
 }
 

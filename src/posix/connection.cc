@@ -69,8 +69,8 @@ class Connection::Handle final : public Stream {
   void Expect(size_t bytes) override { self_->input_.Expect(bytes); }
   size_t pinned_bytes() const override { return self_->output_.pinned_bytes(); }
   void ExpectCopies(size_t count) override { self_->input_.ExpectCopies(count); }
-  void ReadAtBeats(Duration length, Duration period) override {
-    if (self_->socket_) self_->loop_.WatchAtBeats(self_->socket_.get(), self_->interest_, *self_, length, period);
+  void ReadAtBeats(Duration length) override {
+    if (self_->socket_) self_->loop_.WatchAtBeats(self_->socket_.get(), self_->interest_, *self_, length);
   }
   Address remote() const override { return self_->remote_; }
   Address local() const override {

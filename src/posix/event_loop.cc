@@ -101,24 +101,15 @@ void EventLoop::Unwatch(int fd, Watcher& watcher) {
   }
 }
 
-const Fd& EventLoop::EpollOf(int fd) const {
-  const auto found = at_beats_.find(fd);
-  return found != at_beats_.end() ? beat_epolls_[found->second.beats - 1] : epoll_;
-}
-
-void EventLoop::WatchAtBeats(int fd, uint32_t events, Watcher& watcher, Duration length, Duration period) {
+void EventLoop::WatchAtBeats(int fd, uint32_t events, Watcher& watcher, Duration length) {
   const epoll_event event{.events = events, .data = {.ptr = &watcher}};
-  const auto beats = static_cast<size_t>(period / kFlushBeat);
-  TERCET_CHECK(beats >= 1 && beats <= beat_epolls_.size());
-  const Fd& from = EpollOf(fd);
-  Fd& to = length == Duration() ? epoll_ : beat_epolls_[beats - 1];
-  if (!to) to = Fd(epoll_create1(EPOLL_CLOEXEC));
-  if (&from != &to && !MoveWatch(fd, event, from, to)) return;
   if (length == Duration()) {
-    at_beats_.erase(fd);
+    if (at_beats_.contains(fd) && MoveWatch(fd, event, beat_epoll_, epoll_)) at_beats_.erase(fd);
     return;
   }
-  at_beats_[fd] = {event, BootClock() + length, beats};
+  if (!beat_epoll_) beat_epoll_ = Fd(epoll_create1(EPOLL_CLOEXEC));
+  if (!at_beats_.contains(fd) && !MoveWatch(fd, event, epoll_, beat_epoll_)) return;
+  at_beats_[fd] = {event, BootClock() + length};
   AwaitBeat();
 }
 
@@ -128,21 +119,14 @@ void EventLoop::AwaitBeat() {
   const int64_t next = wall / kFlushBeat + 1;
   beat_ = next == beat_ ? next + 1 : next;
   // The output of a look takes about half as long again.
-  const Duration cost = usual_look_costs_[static_cast<size_t>(beat_) % usual_look_costs_.size()] * 3 / 2;
+  const Duration cost = usual_look_cost_ * 3 / 2;
   After(beat_ * kFlushBeat - std::clamp(cost, kLeastLeadOfBeat, kMostLeadOfBeat) - wall, [this] { BeginLook(); });
 }
 
-// A busy loop may skip beats, so a period counts as ended if it has since the last look.
 void EventLoop::BeginLook() {
   looked_.resize(at_beats_.size() + 1);
-  size_t count = 0;
-  for (int64_t beats = 1; beats <= std::ssize(beat_epolls_); ++beats) {
-    const Fd& epoll = beat_epolls_[static_cast<size_t>(beats - 1)];
-    if (!epoll || beat_ / beats == looked_beat_ / beats) continue;
-    count += std::max(epoll_wait(epoll.get(), &looked_[count], static_cast<int>(looked_.size() - count), 0), 0);
-  }
-  looked_beat_ = beat_;
-  looked_rest_ = std::span(looked_).first(count);
+  const int count = epoll_wait(beat_epoll_.get(), looked_.data(), static_cast<int>(looked_.size()), 0);
+  looked_rest_ = std::span(looked_).first(std::max(count, 0));
   GoOnLooking();
 }
 
@@ -152,12 +136,11 @@ void EventLoop::GoOnLooking() {
   while (!looked_rest_.empty() && BootClock() < until) DeliverNext(looked_rest_);
   look_cost_ += ThreadCpuTime() - used;
   if (!looked_rest_.empty()) return After({}, [this] { GoOnLooking(); });
-  Duration& usual = usual_look_costs_[static_cast<size_t>(beat_) % usual_look_costs_.size()];
-  usual += (std::exchange(look_cost_, {}) - usual) / 4;
+  usual_look_cost_ += (std::exchange(look_cost_, {}) - usual_look_cost_) / 4;
   awaits_beat_ = false;
   const Instant now = BootClock();
   std::erase_if(at_beats_, [&](const auto& entry) {
-    return entry.second.until <= now && MoveWatch(entry.first, entry.second.event, EpollOf(entry.first), epoll_);
+    return entry.second.until <= now && MoveWatch(entry.first, entry.second.event, beat_epoll_, epoll_);
   });
   AwaitBeat();
 }

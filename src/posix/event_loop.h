@@ -42,10 +42,9 @@ class EventLoop {
   // Also cancels events that this turn has yet to deliver.
   void Unwatch(int fd, Watcher& watcher);
 
-  // For this long, the descriptor does not wake the loop, which looks at it only once in each `period` of the wall
-  // clock, early enough to be done by its end. A length of zero ends that.
-  // Requires: it is watched, for these events. The period is one to three times kFlushBeat.
-  void WatchAtBeats(int fd, uint32_t events, Watcher& watcher, Duration length, Duration period);
+  // For this long, the descriptor does not wake the loop, which looks at it only once in each kFlushBeat of the
+  // wall clock, early enough to be done by its end. Zero ends that. Requires: it is watched, for these events.
+  void WatchAtBeats(int fd, uint32_t events, Watcher& watcher, Duration length);
 
   // Holds a loop that would wake more often than this, for long, to one turn in each `gap`.
   void SpaceTurns(Duration gap) { turn_gap_ = gap; }
@@ -82,12 +81,11 @@ class EventLoop {
   struct AtBeats {
     epoll_event event;
     Instant until;
-    size_t beats = 1;  // In its period.
   };
 
   EventLoop() = default;
 
-  const Fd& EpollOf(int fd) const;
+  const Fd& EpollOf(int fd) const { return at_beats_.contains(fd) ? beat_epoll_ : epoll_; }
   void AwaitBeat();
   void BeginLook();
   void GoOnLooking();
@@ -104,15 +102,14 @@ class EventLoop {
   void RunBatch(std::vector<Task>& tasks);
 
   Fd epoll_;
-  std::array<Fd, 3> beat_epolls_;  // By period.
+  Fd beat_epoll_;
   std::map<int, AtBeats> at_beats_;
   bool awaits_beat_ = false;
   int64_t beat_ = 0;  // The latest for which a look was planned, counted on the wall clock.
-  int64_t looked_beat_ = 0;
   std::vector<epoll_event> looked_;
-  std::span<epoll_event> looked_rest_;          // Those that have yet to be delivered.
-  Duration look_cost_{};                        // Of the present look, so far.
-  std::array<Duration, 6> usual_look_costs_{};  // The periods that end together repeat after so many beats.
+  std::span<epoll_event> looked_rest_;  // Those that have yet to be delivered.
+  Duration look_cost_{};                // Of the present look, so far.
+  Duration usual_look_cost_{};
   Fd alarm_;
   Fd doorbell_;
   std::array<epoll_event, 512> events_{};

@@ -66,9 +66,8 @@ class Stream {
   // Says how many copies of a long message the handler makes in one turn, so that their memory can be ready. Unless
   // told, the stream allows for an owner's, which copies a write to its batch, its record and its memtable.
   virtual void ExpectCopies(size_t /*count*/) {}
-  // For this long, input may wait until just before the wall clock shows a multiple of `period`, and so share a
-  // wake-up. A length of zero ends that. Requires: the period is one to three times kFlushBeat.
-  virtual void ReadAtBeats(Duration /*length*/, Duration /*period*/) {}
+  // For this long, input may wait until just before the next kFlushBeat, and so share a wake-up. Zero ends that.
+  virtual void ReadAtBeats(Duration /*length*/) {}
   virtual Address remote() const = 0;
   // The address that the other end of an accepted stream has reached. Empty unless that is one of TCP.
   virtual Address local() const = 0;

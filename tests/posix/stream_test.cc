@@ -55,7 +55,7 @@ TEST_P(Streams, ThatAreReadAtBeatsGetAllTheirInputInFewPiecesAndThenTheirEnd) {
   client_.stream->Write("x");
   ASSERT_TRUE(Until([&] { return received == 1; }));
 
-  accepted_->ReadAtBeats(1h, kFlushBeat);
+  accepted_->ReadAtBeats(1h);
   const Instant began = runtime_->Now();
   size_t sent = 1;
   size_t seen = 1;
@@ -66,18 +66,7 @@ TEST_P(Streams, ThatAreReadAtBeatsGetAllTheirInputInFewPiecesAndThenTheirEnd) {
   }));
   EXPECT_LE(pieces, 2 + (runtime_->Now() - began) / kFlushBeat);
 
-  accepted_->ReadAtBeats(1h, 2 * kFlushBeat);
-  const Instant slowed = runtime_->Now();
-  pieces = 0;
-  sent = seen = received;
-  ASSERT_TRUE(Until([&] {
-    if (sent++ < 800) client_.stream->Write("x");
-    pieces += std::exchange(seen, received) != received ? 1 : 0;
-    return received == 800;
-  }));
-  EXPECT_LE(pieces, 2 + (runtime_->Now() - slowed) / (2 * kFlushBeat));
-
-  accepted_->ReadAtBeats(1ms, kFlushBeat);
+  accepted_->ReadAtBeats(1ms);
   Idle();
   client_.stream.reset();
   EXPECT_TRUE(Until([&] { return handler.closed; }));

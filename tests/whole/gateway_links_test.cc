@@ -171,13 +171,13 @@ TEST(ClientPace, OneBatchAfterAPauseCostsOnlyOneRound) {
   EXPECT_FALSE(pace.patient(now + 60ms));
 }
 
-TEST(ClientPace, AWriterIsReadBeforeEveryBeat) {
+TEST(ClientPace, AClientThatHasWrittenLatelyDoesNotOnlyRead) {
   const Instant now(1h);
   gateway::ClientPace pace;
   pace.OnInput({.overlaps = true, .reads = 3}, now);
-  EXPECT_EQ(pace.period(now), 2 * kFlushBeat);
+  EXPECT_TRUE(pace.only_reads(now));
   pace.OnInput({.overlaps = true, .reads = 3, .writes = 1}, now);
-  EXPECT_EQ(pace.period(now + 100ms), kFlushBeat);
+  EXPECT_FALSE(pace.only_reads(now + 100ms));
 }
 
 }  // namespace
