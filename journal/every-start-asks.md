@@ -8,7 +8,7 @@ Area: gateway. Kind: decision. State: current.
 
 | The start has | It follows | Why not more |
 |---|---|---|
-| A used folder | Runs of that folder or port that began after the last one that the folder knows | The folder knows how the earlier ones ended, also if no node heard of a stop |
+| A used folder | Runs of that folder that began after the last one that it knows, and other folders' runs at its port | The folder knows how the earlier ones ended, also if no node heard of a stop |
 | A new folder | Any run in its network namespace, with a socket on its kernel, or beyond loopback | Each pod would pay for every other's crash |
 
 A successor with the same folder or port settles a crash for good. Any other only may have had the clients, so the crash then still counts until it is 15 minutes old.
@@ -26,3 +26,12 @@ A run never resumes, so one node's word of its stop is final. That ended the com
 **What no part of the cluster knows.** A new folder and a new namespace of loopback, which only a proxy connects with the old clients, are another gateway (A1). So is the successor of a gateway of 0.5.0 that lost its folder, since that release tells the nodes nothing. A stranger's crash, and a stop that no node heard, look like the gateway's own crash (SC2).
 
 **A test that changed.** `test_a_new_folder_refuses_nothing_...` demanded that a crash at the next port count for nothing, and a known issue's test demanded the opposite of the same scene. The wrong answer decided. `GatewayReach` holds that another namespace is spared.
+
+## A second try, by a model that did not write it
+
+**A repeat ran twice.** The first rule spared all runs that began before the folder's last, also those of another folder. A spare was tried out at another port, the older gateway crashed, and the spare took its port with no quarantine. It even settled the crash. But a folder knows only its own runs, so any other at its port now counts. `test_a_used_folder_that_takes_the_port_of_an_older_gateway_hides_no_crash` failed before.
+The price: a node that missed the settling of such a crash can cause one more quarantine. A reload onto a crashed gateway's port asks nothing, since that gateway already runs (A1).
+
+**What held,** with and without passwords. None of 32 first writes was refused, and none took over 0.13 s. They came after restarts, new folders, reloads, turns with 0.5.0 in the folder, a merge node that missed stops, a rolling restart of the nodes, and a stop that no node heard. Writes were rightly refused, after 3 s, with a copied folder, after a stop within the quarantine, and after a crash of everything with a lost folder.
+
+**The changed tests** are as strict as their rules allow, but for one. The checker excused an early `-UNCERTAIN` behind any read, and now only behind one that found nothing.

@@ -55,7 +55,7 @@ which had 1.4 reads in each round.
 | Change | Why |
 |---|---|
 | One round a beat. It begins as early as its cost requires, 1 to 3 ms before the beat, and yields every 0.8 ms | It halves the receives, and the acknowledgements that each sets off. Nodes work on the first packets meanwhile |
-| Clients that only read are read in every second round | Their packets carry least. It adds 2 ms to their median |
+| Clients that only read are read in every second round | Their packets carry least. It adds 2 ms to their median. [Taken out later](#readers-in-every-round) |
 | A link with 512 requests under way is read at once | That gives writes back the wait that the first row adds |
 | Replies leave once all of one round's are there, or after about 4 ms | One send for each round, and no wait for the next. Batches of reads get the same |
 | One batch ends a client's patience for a beat, and a second for 100 ms | The reads behind each `RANGE` had passed for a batch, and so a few clients always had packets of their own. After a stall every client did, for a second |
@@ -77,3 +77,15 @@ extended to links that such readers keep out of the rounds, which was not timed.
 
 Requests still leave for an owner every 4 ms, though it may flush every 12. A gateway could read thin writers only before
 the long beat. But an owner shortens its beat without notice, and judges by the rate of arrivals, so that was not built.
+
+## Readers in every round
+
+Such readers also wait at the node, so the second round made them wait twice. It was timed by itself in local pairs, side by
+side on a busy machine, and [taken out](patches/readers-in-every-second-round.patch).
+
+| Writes a second | All servers, µs a write: every second round | Every round | Read p99, ms: every second round | Every round |
+|---|---|---|---|---|
+| 150,000 | 9.16 | 9.14 | 35 | 29 |
+| 250,000 | 6.49, 6.45 | 6.54, 6.39 | 60, 54 | 172, 45 |
+
+The machine's stalls set those p99s. Two pairs at 400,000 are void, since neither program kept to the rate.

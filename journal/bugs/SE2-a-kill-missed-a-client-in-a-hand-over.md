@@ -18,3 +18,4 @@ The first fix guessed that a hand-over takes a second. One rule replaces it: **a
 A kill now searches its own and the others' connections under one lock, and a killed connection can't depart.
 
 Two counters of departures and arrivals in shared memory would be shorter, but one connection that is lost on the way would stop every later kill. `RostersInAHandOver.*` stops a connection on its way. `test_a_kill_finds_a_client_that_moves_long_after_the_reload` runs real processes, but the race is too narrow for it: the program before the fix passed its one run.
+`test_a_kill_finds_a_client_that_has_left_one_process_and_not_reached_the_next` stops one thread of the new process, as a debugger does. The program before the fix answers 0 there.

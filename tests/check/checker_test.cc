@@ -375,6 +375,7 @@ TEST(Checker, AGatewayLeavesAWriteUncertainOnlyAtItsDeadline) {
   const Op nil = Get(0, 800, kAbsent).Sent(0);
   ExpectRight({nil, uncertain(1, 2700)}, options);
   EXPECT_FALSE(Check({nil, uncertain(1, 2500)}, options).ok());
+  EXPECT_FALSE(Check({Set(0, 1, "b"), Get(2, 800, "b").Sent(2), uncertain(3, 2700)}, options).ok());
   EXPECT_FALSE(Check({nil, uncertain(900, 3600)}, options).ok());
   EXPECT_FALSE(Check({nil, uncertain(1, 2700), Get(2800, 2801, kAbsent).Sent(2)}, options).ok());
 }

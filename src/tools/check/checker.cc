@@ -11,6 +11,12 @@
 namespace tercet::check {
 namespace {
 
+bool MayBeNilOrError(const Operation& operation) {
+  if (operation.outcome != Outcome::kOk) return true;
+  if (operation.kind == Kind::kRead) return !std::ranges::all_of(operation.found, &Value::has_value);
+  return operation.kind != Kind::kWrite && operation.kind != Kind::kScan;
+}
+
 // A gateway closes a connection whose pipeline has stalled behind a nil or an error, just before go-redis 5 would time
 // out and take the late replies for those of other commands.
 bool IsCutOffInAStall(const Operation& write, const History& history) {
@@ -19,8 +25,7 @@ bool IsCutOffInAStall(const Operation& write, const History& history) {
   for (const Operation& other : history) {
     if (other.connection != write.connection) continue;
     if (other.start_ns > write.end_ns - kLeastStall) return false;
-    const bool may_be_nil = other.outcome != Outcome::kOk || other.kind != Kind::kWrite;
-    exposed |= may_be_nil && write.start_ns <= other.end_ns && other.end_ns < write.end_ns;
+    exposed |= MayBeNilOrError(other) && write.start_ns <= other.end_ns && other.end_ns < write.end_ns;
   }
   return exposed;
 }
