@@ -32,6 +32,8 @@ A run never resumes, so one node's word of its stop is final. That ended the com
 **A repeat ran twice.** The first rule spared all runs that began before the folder's last, also those of another folder. A spare was tried out at another port, the older gateway crashed, and the spare took its port with no quarantine. It even settled the crash. But a folder knows only its own runs, so any other at its port now counts. `test_a_used_folder_that_takes_the_port_of_an_older_gateway_hides_no_crash` failed before.
 The price: a node that missed the settling of such a crash can cause one more quarantine. A reload onto a crashed gateway's port asks nothing, since that gateway already runs (A1).
 
+**An innocent write was refused.** A gateway dropped a crash's marker only at the first sweep after the quarantine, up to 200 ms later. A stop in between left it, and so counted as another crash. `test_a_crash_that_has_been_fenced_counts_at_no_later_start` stopped 8 ms after the end, and failed. A stop now drops the marker too.
+
 **What held,** with and without passwords. None of 32 first writes was refused, and none took over 0.13 s. They came after restarts, new folders, reloads, turns with 0.5.0 in the folder, a merge node that missed stops, a rolling restart of the nodes, and a stop that no node heard. Writes were rightly refused, after 3 s, with a copied folder, after a stop within the quarantine, and after a crash of everything with a lost folder.
 
-**The changed tests** are as strict as their rules allow, but for one. The checker excused an early `-UNCERTAIN` behind any read, and now only behind one that found nothing.
+**The changed tests** are as strict as their rules allow, but for one. The checker excused an early `-UNCERTAIN` behind any read, and now only behind one that found nothing. Tests that share a cluster had leant on the first bug: each killed its gateway, and the next took that port with a used folder. Each now has its own port.

@@ -8,6 +8,7 @@ import subprocess
 import tempfile
 from contextlib import contextmanager, suppress
 from pathlib import Path
+from weakref import WeakKeyDictionary
 
 from support.cluster import TERCET, wait_until
 from support.isolated import IsolatedCluster
@@ -64,13 +65,17 @@ def await_end(pid):
 class ByHand:
     """A second gateway of a local cluster, with its own folder.
 
-    That folder looks used, since the gateways of earlier tests were killed, and a new one would rightly refuse writes.
+    The gateways of earlier tests were killed, and one that followed them would rightly refuse writes. So that folder
+    looks used, and each gateway of a cluster has its own port.
     """
+
+    _free_ports = WeakKeyDictionary()
 
     def __init__(self, cluster, folder):
         node = cluster.node("write-1")
-        self.address, self.folder, self.pids = (cluster.host, cluster.port + 99), folder, []
-        self.flags = [f"--cluster={node['host']}:{node['port']}", f"--listen={cluster.host}:{cluster.port + 99}",
+        port = cluster.port + next(self._free_ports.setdefault(cluster, iter(range(89, 29, -1))))
+        self.address, self.folder, self.pids = (cluster.host, port), folder, []
+        self.flags = [f"--cluster={node['host']}:{node['port']}", f"--listen={cluster.host}:{port}",
                       f"--data={folder}/home", f"--socket={folder}/socket", "--threads=2"]
         (folder / "home").mkdir()
         (folder / "home").chmod(0o777)

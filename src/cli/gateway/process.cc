@@ -318,6 +318,7 @@ class Process {
     if (phase_ == Phase::kServing) {
       phase_ = Phase::kStopped;
       shared_->stopping = true;
+      ForgetFencedCrashes();  // Their quarantine may have ended since the last sweep.
       TellSiblings(true);
       if (!options_.socket_path.empty() && !suitor_) unlink(options_.socket_path.c_str());
       CloseDoors();
@@ -365,7 +366,11 @@ class Process {
     shared_->fences->KeepTime(now, has_reached_);
     if (home_.has_crashes() && !figures_.health.trouble.empty())
       shared_->fences->refuse_writes_until = now + kRefuseAfterCrash;
-    if (now >= shared_->fences->refuse_writes_until.load()) home_.ForgetCrashes();
+    ForgetFencedCrashes();
+  }
+
+  void ForgetFencedCrashes() {
+    if (runtime_.Now() >= shared_->fences->refuse_writes_until.load()) home_.ForgetCrashes();
   }
 
   void Tally() {
