@@ -38,3 +38,16 @@ The tests that ran a cluster at version 2 were of two sorts. Those that checked 
 ## A wrong guess
 
 We took each comment that named an old release for a sign of dead code. But the file server's "Release 0.2.0 names no files" also serves today's audits, and four simulated tests of damage failed without it. For that reason the fall-backs of scans for 0.2.0 (`Gathering::Retry`, `RangeView`) and `overstates_files` are still there: each needs a look at who else relies on it. The probes of commits and of presence still take "unknown question" for an answer, which the tests' stand-ins for nodes rely on. Also left are the switches for end marks and labels, by which unit tests write the old forms.
+
+## A second reading
+
+| Tried | Result |
+|---|---|
+| Marks that a candidate inherits | A bug. They were kept for as long as the process ran, since "a mark stays true". But a mark also confirms a disk. With `trust_disks`, one from an earlier epoch confirmed an old image that no other peer knew of, and the shard opened without an acknowledged write. They now go when the active epoch changes, or the proposal ends (`InheritedMarks.*`) |
+| `MayOpen` against the code that it replaced, branch by branch | The same openings |
+| A controller of this program beside no old folder | It added the secret's check to etcd's record of a cluster of 0.2.0. That now waits until the version is raised |
+| A damaged identity in each folder in turn | The node skips the doorstep and writes to its folder, as after any such damage. It raises no version, and nothing is lost |
+| The version rises while all nodes but one are away | They rejoin with every key and version |
+| `UnheardRefusal` without its fence | It fails in the fourth round, so allowing a hang-up has not blunted it |
+
+No test shows that a deadline of version 2 ends on time, since those of the stored clusters last seven days. By reading, they go by the same code as after `tercet upgrade` of 0.5.0. The stop does not count, so they end late by its length, and never early.

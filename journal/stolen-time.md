@@ -71,3 +71,11 @@ Two simulator tests failed after this change, though neither has siblings or sto
 |---|---|---|---|
 | The owner of a hot shard stalls | Its first report of harm told of a commit of 1.2 s, and only then did 2 s of patience begin. The shard's 8 MB of log then took over a second to move | Harm has lasted at least as long as the commit that shows it | 5 of 7, then 0 of 12 |
 | Three nodes are slow at once | The peers waited for the stalling node's votes, so for 2 s it did not stand out by four times, and 5.6 s of evidence were dropped | Evidence is kept while the probe stands out and its clients wait for over 100 ms | 2 of 9, then 0 of 12 |
+
+## Tried afterwards, in the simulator
+
+| Case | Result |
+|---|---|
+| Stolen time spreads to all 16 owners, one each 20 s | At most one machine is empty at a time, and all have shards in the end |
+| Two owners, and a starved node in each role | Each log keeps three members, and nothing moves after the relief |
+| Spells of 25 s, every 100 s | Nine cuts in 16 spells. The node is out for ten minutes, returns to a full share between two spells, and then loses a step in each. It never settles |

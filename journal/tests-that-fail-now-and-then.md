@@ -166,5 +166,5 @@ Both had about 82 MiB before the values of 15 MiB. So the excess is not new. Its
 | Test | Failures in 16 shifts, before and after | Cause |
 |---|---|---|
 | `NoisyLinks.LookupsGoRoundANoisyHolder` | 12 and 15 | The median is 21 or 24 ms. It was the [owner that had asked only one holder](noisy-links.md), and is fixed |
-| `Seeds/RaggedStop.EveryShardServesWithoutOneWriteNode/9` | 0 and 0, but it fails with no shift | A real bug, and not the case above, as we first thought. The leader gave its waiver, since the candidate had heard a mark of each member. The next candidate, which had the waiver, lacked one of those, and waited for ever. We infer that it came from a party to an abandoned proposal. A candidate now inherits the marks that the last one on its node heard. One on another node still does not |
+| `Seeds/RaggedStop.EveryShardServesWithoutOneWriteNode/9` | 0 and 0, but it fails with no shift | A real bug, and not the case above, as we first thought. The leader gave its waiver, since the candidate had heard a mark of each member. The next candidate, which had the waiver, lacked one of those, and waited for ever. We infer that it came from a party to an abandoned proposal. A candidate now inherits the marks that the last one on its node heard, [unless the shard has served since](old-versions.md#a-second-reading). One on another node still does not |
 | `UnheardRefusal.NoWriteIsAcceptedBehindItInTheSameTurn` | 10 and 12 | The node hangs up before it has answered every write. The test now allows that, and reads the key to see that none ran. It then passes all 16 |
