@@ -34,6 +34,8 @@ The price: a node that missed the settling of such a crash can cause one more qu
 
 **An innocent write was refused.** A gateway dropped a crash's marker only at the first sweep after the quarantine, up to 200 ms later. A stop in between left it, and so counted as another crash. `test_a_crash_that_has_been_fenced_counts_at_no_later_start` stopped 8 ms after the end, and failed. A stop now drops the marker too.
 
+**An older false quarantine,** from one of 500 seeds. Before a reload hands over a connection with an uncertain write, it probes the owner. A client that closed in order meanwhile seemed to be owed the probe's reply, so its last keys were quarantined until the outage had ended. Those probes now count as no debt. `GatewayInDoubt.AClientThatClosesDuringTheProbesOfAHandOverIsOwedNothing` failed before.
+
 **What held,** with and without passwords. None of 32 first writes was refused, and none took over 0.13 s. They came after restarts, new folders, reloads, turns with 0.5.0 in the folder, a merge node that missed stops, a rolling restart of the nodes, and a stop that no node heard. Writes were rightly refused, after 3 s, with a copied folder, after a stop within the quarantine, and after a crash of everything with a lost folder.
 
 **The changed tests** are as strict as their rules allow, but for one. The checker excused an early `-UNCERTAIN` behind any read, and now only behind one that found nothing. Tests that share a cluster had leant on the first bug: each killed its gateway, and the next took that port with a used folder. Each now has its own port.

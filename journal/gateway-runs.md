@@ -94,7 +94,7 @@ It found no fault. These held:
 | 15 clients that check each reply, through five failovers and five reloads, with and without TLS | 5.4 million replies in order, and 48 moves between threads |
 | 20 to 800 clients that never read, with `--memory` 64 MiB | Peaks of 66 to 102 MiB, and 67 to 112 before |
 | The new gateway before nodes of 0.5.0 and a mixed cluster, at 60,000 writes a second | No error, and no wrong answer |
-| 300 seeds with gateways, and the tests of stock libraries and of innocence | No failure at the gateway |
+| 500 seeds with gateways, and the tests of stock libraries and of innocence | No failure of runs. One seed found [an older bug](every-start-asks.md) |
 | Closed loops with windows of 1 to 1,000, alone and beside a stream | As fast as before, within a busy machine's noise. Four sliding reads beside a stream fell from 490 to 320 a second, with the second round |
 
 One run of 100 reads at a time beside a stream took 4 ms for each batch, and three later ones under 1 ms. We did not find why.

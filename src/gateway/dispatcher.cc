@@ -502,6 +502,7 @@ bool Dispatcher::MayLeave() {
 bool Dispatcher::ReadyToLeave() {
   bars_.Expire(context_.now);
   const Doubts doubts = SettleDoubts(probed_to_leave_);
+  if (doubts == Doubts::kProbing) probes_end_ = requests_.taken();
   if (doubts == Doubts::kLeft) {
     stays_until_ = context_.now + kStayInDoubt;
     context_.switchboard.Wake(session_);

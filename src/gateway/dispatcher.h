@@ -47,6 +47,8 @@ class Dispatcher final : public resp::Intake, Caller {
   // These two require that it is idle. If it is not ready, it has become busy, or stays.
   bool ReadyToLeave();
   ConnectionState Export();
+  // Whether it is busy with nothing but the probes of ReadyToLeave, which its client does not await.
+  bool only_probes() const { return probes_end_ == requests_.taken() && !local_task_ && !logging_out_; }
   // Whether it could go on in another thread, once it is idle, with nothing lost.
   bool calm() const;
   // Requires: it is calm and idle, and has been exported. Only Abandon may follow.
@@ -177,6 +179,7 @@ class Dispatcher final : public resp::Intake, Caller {
   bool logging_out_ = false;
   bool login_failed_ = false;
   bool probed_to_leave_ = false;
+  std::optional<uint64_t> probes_end_;  // How many requests it had taken with those probes.
   Instant stays_until_;
   bool probed_for_login_ = false;
   LocalTask local_task_;

@@ -289,7 +289,10 @@ void Session::ReleaseReplies() {
   orders().outlet().Release(stream_.get());
 }
 
-ConnectionTracker::Flow Session::flow() const { return {idle(), consumed_ == received_, paused_, closing_}; }
+ConnectionTracker::Flow Session::flow() const {
+  const bool answered = idle() || (dispatcher_.only_probes() && dropped_ == 0 && stream_->queued_bytes() == 0);
+  return {answered, consumed_ == received_, paused_, closing_};
+}
 
 bool Session::Run(std::string_view text, const Bytes& input) {
   const resp::Args args = context_.words.args;

@@ -63,6 +63,15 @@ TEST_F(GatewayInDoubt, TheConnectionIsHandedOnOnlyOnceThatIsSettled) {
   EXPECT_TRUE(world.RunUntil([this] { return gateway.thread().connections() == 1; }, 60s));
 }
 
+TEST_F(GatewayInDoubt, AClientThatClosesDuringTheProbesOfAHandOverIsOwedNothing) {
+  gateway.Restart();
+  ASSERT_TRUE(world.RunUntil([this] { return world.counter("gateway.doubts_probed") > 0; }, 10s));
+  world.RunFor(500ms);
+  app.Close();
+  world.RunFor(30s);
+  EXPECT_EQ(world.counter("gateway.sender_fenced"), 0);
+}
+
 TEST_F(GatewayWaits, ALoneReadDoesNotWaitForThePacketsOfAStream) {
   const auto time_reads = [this] {
     const Instant began = world.Now();
