@@ -37,7 +37,7 @@ TEST_F(ChangeFeed, HasEachCommittedWriteOnceAndNoRefusedOneOrExpiry) {
   std::vector<Fields> changes;
   UnixMs second = began;
   for (const FeedEntry& entry : mirror.entries()) {
-    EXPECT_EQ(entry.point().second, second);
+    EXPECT_EQ(entry.point(), (RestorePoint{0, second}));
     second += entry.op() == "resolved" ? kSecondMs : 0;
     if (entry.op() != "resolved") changes.push_back(entry.fields);
   }
@@ -315,7 +315,7 @@ TEST_F(ChangeFeed, AGapComesOnlyOnceItsSecondIsOver) {
   watch = [&] {
     if (std::ssize(mirror.gaps()) > gaps) {
       ++gaps;
-      EXPECT_GE(world.TrueTime() / 1ms, mirror.entries().back().point().second + kSecondMs);
+      EXPECT_GE(world.TrueTime() / 1ms, feed::Id::TimeOf(mirror.entries().back().point()) + kSecondMs);
     }
     world.After(5ms, life.Bind([&] { watch(); }));
   };
