@@ -91,7 +91,6 @@ class Shipper {
   void CutLog();
   std::shared_ptr<BaseUpload> ChooseBase();
   void PublishBases();
-  bool Marks() const;
   void AuditIfDue();
   void OnAudited(const std::vector<Claim>& claims, const Findings& findings);
   void TakeSnapshot();
@@ -137,8 +136,7 @@ class Shipper {
   ShareChecker checker_{parts_.runtime, place_};
   TakenSnapshot snapshot_;
   RefusedSnapshot refused_snapshot_;
-  uint64_t awaits_bases_ = 0;  // These two are as in ArchiveReport.
-  std::string sweep_error_;
+  std::string sweep_error_;  // As in ArchiveReport.
   std::optional<Instant> swept_at_;
 
   Ticker ticker_;
