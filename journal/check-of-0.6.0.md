@@ -6,7 +6,7 @@ A model that had written none of 0.6.0 recorded what clients sent and got back w
 The recorder and the checker share no code with Tercet, and are not in this repository. All runs were on one machine of 32 cores, whose load was 39 to 190 from other work, so they say nothing of speed.
 
 **Result.** No run lost an acknowledged write or gave a wrong answer, and no log has a "broken invariant". Four runs of this release failed a check all the same, and are [explained below](#the-runs-that-failed).
-The check was [repeated after the speed work](#after-the-speed-work), with the same result for writes and answers.
+The check was repeated [after the speed work](#after-the-speed-work) and [with the new features](#with-the-new-features-and-a-heavy-stream), with the same result for writes and answers.
 
 ## Runs
 
@@ -128,3 +128,70 @@ Since commit fb070e55, no repair waits for such a place. In run 27 the same roun
 and all 620 errors were theirs. In run 21 such a process still used its folder while that was deleted, and the record was checked by hand. For the same reason, clients that never reconnected stayed on gateways of 0.5.0 in that run.
 
 The two stricter rules for fences were not applied this time, and no upgrade had an archive. Apart from an upgrade with TLS, [what was not covered](#what-was-not-covered) is as before.
+
+## With the new features and a heavy stream
+
+The check was repeated once conditions on `EXEC`, `COUNTPREFIX`, the feed, `tercet rollback` and the paths for pipelined streams had come. The model that ran it had written none of them.
+The machine's load was 30 to 130, so the runs say nothing of speed. Unless a row says otherwise, a cluster had 256 shards and default sizes, and a stream of 100,000 writes a second went through the first gateway.
+A quarter or more of the recorded clients used that gateway too. They shared the stream's links unless the run had users. Faults came for 35 to 130 s, and lasted up to 5 s each, but for one in run 29.
+Data was in memory-backed folders, but in runs 28 and 39.
+
+**Result.** No acknowledged write was lost, no answer was wrong, and every cluster recovered in time. No log has a "broken invariant". Two runs failed a check, and are explained below.
+
+| Run | Commit | Seed | What is special | Requests | Verdict |
+|---|---|---|---|---|---|
+| 28 | e2117058 | 101 | No stream, small memtables, wrong clocks, the feed, six rollbacks. Then the record was falsified in 27 ways | 621,135 | Held, and the checker objected to all 27 |
+| 29 | e2117058 | 102 | A stream of 110,000, with only five faults, one of them a power cut | 631,422 | Held |
+| 30 | 0.5.0 to e2117058 | 103 | An upgrade, with five write nodes in three zones | 770,284 | **One error with no fault** |
+| 31 | e2117058 | 104 | 1,024 shards, TLS | 541,884 | Held |
+| 32 | 441d0ff3 | 105 | Wrong clocks, the feed, rollbacks | 684,711 | Held |
+| 32a, 32b | 441d0ff3 | 106, 107 | A generator that prints its errors | 712,815 | Held |
+| 33 | 441d0ff3 | 107 | As run 32b, with users | 445,610 | Held |
+| 34 | 155737e5 | 108 | Users, disks that lose unsynced writes, reboots, damage, old images, a salvage, an emptied etcd | 957,711 | Held |
+| 35 | 0.5.0 to 155737e5 | 109 | An upgrade, with 1,024 shards, TLS, the feed and a stream of 50,000 | 966,932 | **New commands were refused after it** |
+| 36 | e7c06672 | 110 | No stream, small memtables, TLS, users, a wrong clock, snapshots, a switch to a site of 64 shards, a restore | 550,407 | Held |
+| 37 | e7c06672 | 111 | 16 shards, small memtables, hand-offs after 2 s, reads at each node, five faults at a time | 825,048 | Held |
+| 38 | 0.5.0 to e7c06672 | 112 | An upgrade with the feed, and then a power cut and wiped disks | 674,962 | Held |
+| 39 | e7c06672 | 113 | 1,024 shards, three zones, users, wrong clocks, a stream of 120,000 | 684,490 | Held |
+| 40 | e7c06672 | 114 | Users, and orderly changes only | 585,278 | Held, with no error at all for the record or the stream |
+| 41 | e7c06672 | 115 | TLS, wrong clocks, the feed, rollbacks, three power cuts, and `tercet probe` with `tercet check` | 468,476 | Held |
+
+An upgrade followed the runbook under the stream. The first gateway was reloaded when half of the nodes were new, and a freeze, a cut and lost replies came then. Kills came after `tercet upgrade`.
+
+### What was added
+
+| Promise | How it was checked |
+|---|---|
+| Conditions on `EXEC` are judged at one instant, and a nil applies nothing | All five kinds are in the model of each meter, and about half fail. Clients of three gateways also race with `EXEC IFEQ` on shared keys |
+| Beside 0.5.0 they are refused, and never ignored | They were sent throughout each upgrade. A refused one must leave no trace |
+| `COUNTPREFIX` counts at one instant | Counts of one meter, and of 10 or 100 with `GROUPBY`, must fit the model at one time. A token also moves from slot to slot, and must be counted once or twice |
+| The feed gives each change once and in order, with no gap | Each step of a shared key must come once. Each acknowledged plain `SET` with no expiry must come in order, and by the `resolved` of 2 s later. No refused value may come, and the last entries must equal the last reads. The feed was killed meanwhile, and gave no gap in any run |
+| A rollback undoes the period, and keeps later writes and versions | Of 600 keys, half are overwritten, created or deleted by mistake. The others are written again before or during the rollback, some with the same bytes and a higher version |
+| A minority of wrong clocks changes no answer | The wall clock of a node, controller or gateway steps by 3 s to 15 months, either way, for 6 s. The rules for expiry stay as they were |
+
+The stream is not in the record. `tercet bench` judged its answers and read its 200,000 keys back from owners and backups, and found none wrong in any run.
+
+### What went wrong
+
+**The error in run 30 was the rig's.** A new client that counts tokens was idle when its gateway was stopped, and found its connection closed 21 s later, in a calm round. It now sends `PING` while it waits.
+
+**In run 35, TLS connections stayed with 0.5.0.** A reload leaves them with the old process, as the manual says. So 13,558 conditions and counts were refused after the upgrade, while status showed only 0.6.0.
+All were on connections from before the last reload, and none was applied. The runbook now warns of this. With those excused the record passes, so a gateway of 0.5.0 also answered rightly at format 5.
+
+**The stream got `-UNCERTAIN` for ten seconds after many stalls,** up to 125,000 times a second, which first looked like a bug. Runs 32a to 33 traced it. Some recorded clients hang up when they wait, and without users they and the generator are one sender.
+So their slots were quarantined for the generator too, which tries each such write every 10 ms. With users, the same faults gave it none.
+
+### The changed tests
+
+A second reader judged the tests that were changed with the feed's ids and the rollback's transaction.
+
+- In `feed_test.cc`, two comparisons by second had lost their check of the era. It is back. The third, and the prefix in `test_feed.py`, drop only the three digits that now hold the cluster's mark, which another test covers.
+- `Repeats(At(30))` in `timeline_test.cc` is a change of behaviour, to the safe side. A plain time now gets a gap however long after a step back it lies, which `docs/feed.md` says. Two checks still demand that a time does not repeat.
+- The user in `test_rollback.py` gained `+multi +exec`, exactly as the manual did. Its refusals are as strict as before. No test tries a user who lacks only those two.
+
+### What it does not show
+
+- Anything on more than one machine, at 600,000 writes a second, or with more than a few hundred MiB of data. Few faults lasted over 5 s, and few syncs were slow.
+- Most clocks wrong at once, slews, eras, and so the feed's gaps and errors. The feed had one reader, of one pattern, with no users and no S3.
+- A rollback of expiries, with users, or one that is interrupted. Its two known issues were avoided.
+- Stock libraries and their repeats, going back to 0.5.0, the data of older releases, an upgrade with a standby, bounds on memory, and the two stricter rules for fences.
