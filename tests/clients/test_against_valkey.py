@@ -61,7 +61,8 @@ TIMED_FORMS = [
 
 def draw(rng, forms):
     form = rng.choice(forms).split()
-    if rng.random() < 0.03:
+    # An argument of EXEC is a condition, which Valkey takes only from 9.2 on.
+    if rng.random() < 0.03 and form != ["EXEC"]:
         # An unknown option of SET is left out: Tercet names it, and refuses the whole of its transaction.
         form = form[:-1] if len(form) > 1 and (form[0] == "SET" or rng.random() < 0.5) else [*form, "key"]
     return [rng.choice(WORDS.get(word, [word, word.lower()])) for word in form]
