@@ -186,3 +186,10 @@ With the fix, at efb2651, seeds 8,100,001 to 8,150,000 had no failure.
 Over 55,000 seeds from 10,010,000 and from 11,000,000 ran on eight successive commits, from f016dcc to 3ff172a, so not all on the last. None showed a loss or a wrong answer, or lacked a verdict. The four that failed are above.
 
 With all those fixes, at 699104d, the 50,000 new seeds from 20,000,000 to 20,049,999 had no failure.
+
+## A quarantine that the checker did not expect
+
+Of seeds 1 to 1,300, run on three successive commits, one failed: seed 462 at 5583cf3d. A gateway refused one write as a possible repeat, and did not send it. Nothing was lost.
+The key's only recent writer had read `-UNCERTAIN` for it and `-CLUSTERDOWN` for its next request, and had closed four seconds before.
+We infer that this was the connection that the gateway saw close in order during a hand-over, with every request answered, but with no proof that the last reply was read.
+It is open whether the gateway or the checker is wrong. Later commits redraw the seed, so its passing there shows nothing, and no test reproduces this.
