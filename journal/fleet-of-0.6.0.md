@@ -168,3 +168,58 @@ A write is at six times the limit in both latency and CPU, where the aim is twic
 Run 2 lacked TLS, added nodes and a power cut. Since then reads [share the stream's packets](wide-clusters.md), weak
 machines are judged whole, and merges are spread over time. Does the brief's run now pass in full, and what have those
 changes gained at this width?
+
+## Run 3: TLS, added nodes and a power cut (e2117058)
+
+It had the shape of run 2, with TLS between all machines but etcd, and a plain build. It began with 13 write machines and
+not 15, so that two could be added. It ran once, and took 128 core-hours. One generator of 15 missed its start, so the
+surge offered 1.87 million writes a second.
+
+**It failed.** The cluster was overloaded until nine more write machines joined, and later its holders began to copy files
+among themselves without end. No answer was wrong, and a sample of 14.5 million keys was right after the power cut.
+
+| Goal | Result |
+|---|---|
+| No error and no collapse | **Missed.** Of about 1,170 million writes, 47 million were refused, 29 million were never sent, and 176,000 were uncertain. The cluster went on taking 1.6 million a second |
+| A write's p50 under 50 ms and p99 under 150 | **Missed:** 389 and 2,081 even after the nodes had joined |
+| Under 10 µs a write | **Missed:** 41 then |
+| A killed owner pauses writes for under 1 s | Not shown, since the kill fell into the overload |
+| Added write nodes carry their share within a minute | Nine machines had 113 of 256 shards after 33 s. Two earlier ones had theirs after 20 s, but their commits' p99 was 0.3 to 1.2 s for the next minute, against about 0.2 for their peers |
+| Added merge nodes drain a debt | Not shown. The debt fell from 47 to 27 GiB in the two minutes after, and was falling before |
+| A frozen merge node changes nothing | Not shown here. It changed nothing in [the slice](slice-of-0.6.0.md) |
+| A sample is read back after a power cut | Met. All servers were killed in one second under the full load. Only the nodes' logs lost their unsynced writes, as the other files were on a disk that can't drop them |
+
+### Where the time went
+
+| Phase | The limit | Writes a second | A lone write, p50; p99 | A pipelined write | µs a write |
+|---|---|---|---|---|---|
+| Preload | 200 s | It took 534 to 569 s, and 279 in run 2 | | | |
+| Before the surge, on 22 owners | 19 ms, 3.7 µs | 568,000 | 65; 289 ms | 158; 852 ms | 67 |
+| The surge, on 20 to 26 | 14 ms | 1,617,000 | 82; 1,014 ms | 5.3 s; over 10 | 32 |
+| Seconds 430 to 660, on 36 to 40 | 16 ms | 1,866,000 | 56; 429 ms | 389; 2,081 ms | 41 |
+
+| Before the surge, % of the time | Write nodes | Backups | Merge nodes | Gateways' hosts |
+|---|---|---|---|---|
+| The loop computes | 32 | 12 | 11 | |
+| The loop is in the kernel | 11 | 7 | 9 | |
+| The loop is ready, and waits for a core | 25 | 8 | 5 | |
+| The hypervisor withholds the machine's cores | 17 | 20 | 11 | 19 |
+
+[The summary](../benchmarks/results/fleet-0.6.0-run3.json) has every phase.
+
+### What went wrong
+
+1. **Too few owners for those machines.** The hypervisor withheld three to five times as much as in run 2's surge, and the
+   judge emptied two write machines in the preload and a third in the surge. So 20 owners had the work of run 2's 30.
+   Their loops ran for 60 to 70% of the time and waited for a core for the rest. The judge's rule that the others must be
+   able to take the shards counts only the first of those, so that third relief probably made things worse.
+2. **TLS and slower machines.** A profile of one owner's loop was flat. Encryption was its largest item, at 6%. We can't
+   divide the rest between the machines and the program, so **this run shows no gain from the packets that were saved, and
+   does not rule out a loss.**
+3. **Merges still came in a wave.** The debt went from 6 to 96 GiB in 100 s, as in run 2. The model had promised a wave
+   of two fifths the size.
+4. **Full holders were relieved by holders that were nearly full.** The wave filled disks that had been under half full.
+   Shards' files began to move, and only 51 shards were fully copied at the power cut. After the restart there were 354 GiB
+   to copy, and four minutes later 436, with no load. That is RM1 in [the known issues](../docs/known-issues.md).
+
+Run 4 of the plan, on a thousand machines, depends on this one, and was not made.
