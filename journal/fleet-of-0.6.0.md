@@ -213,7 +213,7 @@ among themselves without end. No answer was wrong, and a sample of 14.5 million 
    judge emptied two write machines in the preload and a third in the surge. So 20 owners had the work of run 2's 30.
    Their loops ran for 60 to 70% of the time and waited for a core for the rest. The judge's rule that the others must be
    able to take the shards counts only the first of those, so that third relief probably made things worse.
-2. **TLS and slower machines.** A profile of one owner's loop was flat. Encryption was its largest item, at 6%. We can't
+2. **TLS and slower machines.** A profile of one owner's loop was flat. Its largest function was the cipher, at 6%. We can't
    divide the rest between the machines and the program, so **this run shows no gain from the packets that were saved, and
    does not rule out a loss.**
 3. **Merges still came in a wave.** The debt went from 6 to 96 GiB in 100 s, as in run 2. The model had promised a wave

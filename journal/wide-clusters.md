@@ -62,4 +62,5 @@ Other machines turned weak in the later runs, and those are left out but for the
    each of its eight standbys' answers sent replies to all gateways.
 
 Rests for all loops would save a quarter of the CPU, and add 15 ms to a lone write. So we went after the two causes: reads
-now [ride on the stream's packets](reads-ride-along.md).
+now [ride on the stream's packets](reads-ride-along.md), and nodes [hold a stream's replies](gateway-runs.md) for a moment.
+[The one run since](fleet-of-0.6.0.md) was too disturbed to show what that gains on such machines.
