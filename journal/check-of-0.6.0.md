@@ -132,11 +132,11 @@ The two stricter rules for fences were not applied this time, and no upgrade had
 ## With the new features and a heavy stream
 
 The check was repeated once conditions on `EXEC`, `COUNTPREFIX`, the feed, `tercet rollback` and the paths for pipelined streams had come. The model that ran it had written none of them.
-The machine's load was 30 to 130, so the runs say nothing of speed. Unless a row says otherwise, a cluster had 256 shards and default sizes, and a stream of 100,000 writes a second went through the first gateway.
-A quarter or more of the recorded clients used that gateway too. They shared the stream's links unless the run had users. Faults came for 35 to 130 s, and lasted up to 5 s each, but for one in run 29.
-Data was in memory-backed folders, but in runs 28 and 39.
+The machine's load was 30 to 140, so the runs say nothing of speed. Unless a row says otherwise, a cluster had 256 shards and default sizes, and a stream of 100,000 writes a second went through the first gateway.
+A quarter or more of the recorded clients used that gateway too. They shared the stream's links unless the run had users. Faults came for 20 to 200 s, and as a rule lasted up to 5 s each. The stream's rate is what was offered: the generator dropped requests during stalls.
+Data was in memory-backed folders, but in runs 28, 39 and 42. Runs 44 to 47 have the same `src/`.
 
-**Result.** No acknowledged write was lost, no answer was wrong, and every cluster recovered in time. No log has a "broken invariant". Two runs failed a check, and are explained below.
+**Result.** In 15 million requests, no acknowledged write was lost, no answer was wrong, and every cluster recovered in time. No log has a "broken invariant". Two runs failed a check, and are explained below.
 
 | Run | Commit | Seed | What is special | Requests | Verdict |
 |---|---|---|---|---|---|
@@ -155,6 +155,12 @@ Data was in memory-backed folders, but in runs 28 and 39.
 | 39 | e7c06672 | 113 | 1,024 shards, three zones, users, wrong clocks, a stream of 120,000 | 684,490 | Held |
 | 40 | e7c06672 | 114 | Users, and orderly changes only | 585,278 | Held, with no error at all for the record or the stream |
 | 41 | e7c06672 | 115 | TLS, wrong clocks, the feed, rollbacks, three power cuts, and `tercet probe` with `tercet check` | 468,476 | Held |
+| 42 | 684be4dd | 116 | As run 41 with no TLS or power cut, and with faults of up to 33 s | 1,196,237 | Held |
+| 43 | 684be4dd | 117 | 1,024 shards, users, reads at each node, four faults at a time, of up to 33 s | 1,300,266 | Held |
+| 44 | 0.5.0 to 8086af61 | 118 | An upgrade in three zones, with the feed | 716,923 | Held |
+| 45 | 8086af61 | 119 | 1,024 shards, TLS, wrong clocks, the feed, rollbacks, the probe | 767,520 | Held |
+| 46 | 19490950 | 120 | Users, disks that lose unsynced writes, reboots, a power cut, a salvage | 457,975 | Held |
+| 47 | 19490950 | 121 | Reads at each node, four faults at a time, crashes and reloads of gateways | 631,827 | Held |
 
 An upgrade followed the runbook under the stream. The first gateway was reloaded when half of the nodes were new, and a freeze, a cut and lost replies came then. Kills came after `tercet upgrade`.
 
