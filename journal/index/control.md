@@ -69,6 +69,7 @@ These are the [journal](../README.md)'s pages on failure detection, placement, s
 | [R2, R7. Copies can share a host or a rack that nobody has named](../bugs/R2-R7-hosts-and-racks-that-nobody-names.md) | fixed in part |
 | [R3. A node accepted memory as a disk if another device lay in between](../bugs/R3-volatile-storage-behind-another-device.md) | fixed in part |
 | [R35, R38, R40. What the controller can't do, or can't see](../bugs/R35-R38-R40-what-the-controller-cannot-do.md) | open |
+| [RM1. Moves of files filled the holders' disks, and a restart gave one holder most shards](../bugs/RM1-moves-filled-the-holders-disks.md) | open |
 | [V9, V10. A third slow node keeps its duties, and a frozen one is found late](../bugs/V9-V10-the-price-of-calm-under-overload.md) | open |
 
 ## Fixed bugs
