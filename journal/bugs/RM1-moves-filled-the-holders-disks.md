@@ -6,7 +6,7 @@ Area: control. Kind: bug. State: open.
 
 ## How it showed
 
-There were 256 shards in 3 zones, with 195 GiB of live data a copy. Each of 21 merge nodes and 42 backups had a disk of 24 GiB, which counts as full at about 17.6. Each shard's base was one file of 810 MB.
+There were 256 shards in 3 zones, with 195 GiB of live data a copy. Each of 21 merge nodes and 42 backups had a disk of 24 GiB, which counts as full at about 17.6. That is 2.6 times its live data, and the manual asks for 2.5. Each shard's base was one file of 810 MB.
 
 | Second | What happened | Fully copied | GiB on merge nodes | GiB that backups lacked |
 |---|---|---|---|---|
