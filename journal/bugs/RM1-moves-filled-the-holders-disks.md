@@ -32,7 +32,7 @@ Only 3 merge nodes and 7 backups were not blamed at second 695, and a stalled me
 The blame had left all holders by second 705. We don't know why the dials failed. All 113 nodes were then opening TLS links to the leader and to each other.
 
 **The shards did not go back.** A shard that is being copied may move only off a node with no share, or to a holder that this leader remembers among its last four. The overloaded nodes were not full, as they refuse files that don't fit.
-The merge node still had 202 shards at second 750, while ten others had none. We did not trace whether the leader had forgotten the first holders, or something else kept those from taking them.
+The merge node still had 202 shards at second 750, while ten others had none. A leader that can't dial makes way, and its successor remembers no former holder. Other nodes were blamed at 703 than at 695, which suggests that, but the logs end too early to show it.
 
 **Files grew with no load** because the figure is the sum of the merge nodes' disks, and each move adds a copy or a part of one that stays until the shard is whole elsewhere. At second 890 they kept files of 936 shards.
 
