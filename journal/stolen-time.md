@@ -79,3 +79,13 @@ Two simulator tests failed after this change, though neither has siblings or sto
 | Stolen time spreads to all 16 owners, one each 20 s | At most one machine is empty at a time, and all have shards in the end |
 | Two owners, and a starved node in each role | Each log keeps three members, and nothing moves after the relief |
 | Spells of 25 s, every 100 s | Nine cuts in 16 spells. The node is out for ten minutes, returns to a full share between two spells, and then loses a step in each. It never settles |
+
+## A late loop that fails over before it is judged
+
+`NearTheLimit.ANodeWhoseCpuIsFarSlowerIsRelieved` failed at its own seed, and at none of eight others. The node's loop was
+so late that it passed for a crash before its slowness had lasted for long enough to count. It got its shards back within a
+second, was then excused for having just gained them, and failed over again. Clients waited for up to 6.7 s.
+
+Now a node loses its share at once if its clients were harmed before an outage, and its loop stands out after it. A node
+that only froze shows no harm before, so it is left alone. The test passes unchanged, at its seed and seven others. The test of a hot
+shard failed at one of eight with this rule, which is about its rate before (HS1). Nobody else has tried the rule.

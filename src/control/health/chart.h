@@ -41,7 +41,8 @@ struct Chart {
   Instant clients_until;              // It counts as having clients.
   Duration harmed_for{};
   Instant harmed_at;
-  size_t shards = 0;  // That it owns, merges or backs up.
+  Instant harm_noticed_at;  // Of this spell.
+  size_t shards = 0;        // That it owns, merges or backs up.
   // It has been gaining shards since then, and is working them in until then.
   Instant gaining_since;
   Instant gaining_until;

@@ -380,6 +380,7 @@ ReliefFacts SlowNodeDetector::FactsOf(const Patient& patient, const Norm& norm, 
     }
   }
   if (Harms(facts.wait, facts.usual_wait)) {
+    if (chart.harmed_for == Duration()) chart.harm_noticed_at = now;
     // A commit is reported only when it ends, and its client was harmed for all that time.
     chart.harmed_for = std::max(chart.harmed_for + elapsed, FromMicroseconds(node.report.load.commit_p99_us));
     // A link's part of the wait shows only once it has lasted for that long.
@@ -459,9 +460,15 @@ void SlowNodeDetector::RationDuties(const Patient& patient, Norm& norm, const st
   // So has one whose late loop passed for a crash. It harms nobody now, but would as soon as it got a shard back.
   const bool would_harm = node.info().role == Role::kWrite && chart.shards == 0 && cause == HealthFault::kSlowCpu &&
                           diagnosis.relief == Relief::kNoHarm && Harms(facts.slowness.delay, facts.usual_wait);
+  // Nor need a late loop last, if it harmed clients before it passed for a crash. Each failover would end its spell.
+  const bool harms_again = node.info().role == Role::kWrite && InOutage(node.id()) && chart.harmed_for > Duration() &&
+                           chart.harm_noticed_at < detector_.Of(node.id()).since &&
+                           Harms(patient.delays.loop, norm.delays.loop) && !overload_ && facts.load <= kFairLoad &&
+                           norm.busy <= kBusyLoop;
   if (!overload_) NoteWeakness(patient, norm, facts.load, elapsed, now);
-  if ((bad_return || would_harm) && facts.spared) {
+  if ((bad_return || would_harm || harms_again) && facts.spared) {
     chart.duties.Cut(now, true);
+    if (!facts.slowness) Blame(diagnosis, HealthFault::kSlowCpu, "its late loop passed for a crash");
   } else if (diagnosis.relief >= Relief::kHalf) {
     const bool halved = !chart.duties.full() && chart.slow_since && *chart.slow_since <= chart.duties.changed_at();
     if (chart.duties.benched(now)) {
