@@ -50,4 +50,53 @@ Both cases of `KnownTightHolders` are expected to fail. They have 32 shards of 1
 | `AWaveOfMergesFillsDisksForAMoment` | With no fault, only 5 shards stay fully copied. | With large disks, it keeps its promise of 16. |
 | `AllRestartAndTheLeadersDialsHangAtFirst` | One merge node gets all 32 shards, and a backup 19. | If the dials work, no node gets too many. |
 
-They show how it begins. At this size the cluster is healthy again after a minute or two in most runs, so the state of second 890 has not been reproduced.
+They show how it begins. One after the other, with a change of leader at the end, they show the rest: with no load, files kept moving for four minutes in three seeds of three.
+
+## A fix that is not in the release
+
+[The patch](../patches/files-stay-on-tight-holders.patch) changes only the controller, and no message or stored form. It has five rules.
+
+1. **A holder that is full in passing keeps its shards.** It loses only those that exceed its room, unless it stays full for two minutes.
+2. **Files move only to a holder with room for them,** counting those that it must still keep for shards that have left. Such a shard may return.
+3. **A copy that can't end is called off.** A holder that was given more than its room loses the excess that it lacks, though those shards have not settled.
+4. **No holder is blamed for its address while over a quarter of them miss.** Write nodes and new addresses are blamed as before.
+5. **Shares follow a holder's most room of the last two minutes.** We had not foreseen this one. A backup's tops take a part of its room by turns, and with rules 1 to 4 those dips still made the wave copy 74 to 100 MiB.
+
+The trials used the tests' cluster, which holds 96 MiB in all. Each cell has three seeds. The seconds count from the end of the load or of the failed dials, until status stays healthy for 15 s. A dash means not within 240 s.
+
+| Scene | Disks, MiB | Seconds before | With the patch | MiB copied before | With the patch |
+|---|---|---|---|---|---|
+| Wave | 14 | 58, 63, 87 | 14, 15, 9 | 117, 115, 167 | 6, 3, 13 |
+| Wave | 12 | 28, 38, 32 | 0, 29, 10 | 41, 22, 27 | 1, 7, 2 |
+| Restart | 14 | 85, 22, - | 14, 20, 20 | 96, 27, 35 | 0, 3, 5 |
+| Restart | 12 | -, 50, 99 | 19, 18, 14 | 74, 57, 121 | 2, 1, 0 |
+| Both, and a new leader | 14 | -, -, - | 20, 2, 22 | 567, 442, 537 | 26, 3, 16 |
+| Both, and a new leader | 12 | 107, -, 127 | 20, 32, 37 | 131, 120, 128 | 1, 13, 7 |
+
+No write failed in any run, and writers waited as long with the patch as without. Smaller disks moved less, probably since few nodes had room to take anything.
+One figure got worse: in the wave on 12 MiB, up to 3 shards had a single copy at once, against 1 before.
+
+Each rule by itself, with both scenes on 14 MiB:
+
+| Rules | Seconds | MiB copied |
+|---|---|---|
+| 1 | -, 128, 100 | 215, 192, 229 |
+| 2 | 84, 50, 82 | 142, 97, 138 |
+| 3 | -, 184, 109 | 507, 320, 253 |
+| 4 | 85, 81, - | 156, 141, 242 |
+| 5 | -, 102, 188 | 221, 187, 331 |
+| All but 4 | 51, 62, 71 | 78, 78, 83 |
+
+So rule 2 is what ends the circle, and the cluster recovers even if one node does get every shard.
+
+With the patch, all 265 tests of the controller pass, and so do 507 simulated tests of disks, room, zones, drains and the like. The other simulated tests, the sweep and the tests of real processes were not run.
+
+**What it costs.** A full holder's hand-offs may wait up to two minutes longer for another node. If over a quarter of the holders really can't be dialled, as behind one zone's firewall, status does not name their addresses. Neither was tested.
+
+**What it leaves.**
+
+- In three old runs one shard never counted as fully copied, though the moves had ended or nearly so. In the two that we traced, a second merge node stood in for it and refused the old files, as a stand-in on a tight disk may.
+  A shard in that state is not settled, so we believe that `Separate` never moves the backup that would end the need for it. No run with the patch showed this, but no rule prevents it.
+- A dead or stalled merger is still replaced by a node with no room if there is no other, since hand-offs need one.
+- A merge's output still counts toward the line of a full disk, and `Merger::Cramped` still makes all shards due at once.
+- We still don't know why the leader's dials failed.
