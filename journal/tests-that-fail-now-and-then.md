@@ -158,3 +158,13 @@ An import prints its counts when it fails too, and succeeds only with no row ope
 
 `test_nodes_fit_their_budgets_to_the_limit` once saw a peak of 259 MiB. Run side by side at a load of 100 to 140, this release peaked at 228, 250, 254, 184 and 244 MiB, and 0.5.0 at 236, 248, 249, 259 and 265.
 Both had about 82 MiB before the values of 15 MiB. So the excess is not new. Its cause is not known, and it is not fixed.
+
+## Three scripts that a redraw failed
+
+[Starting new nodes at format version 4](old-versions.md) redrew every script, and these three failed.
+
+| Test | Failures in 16 shifts, before and after | Cause |
+|---|---|---|
+| `NoisyLinks.LookupsGoRoundANoisyHolder` | 12 and 15 | The median is 21 or 24 ms. It was the [owner that had asked only one holder](noisy-links.md), and is fixed |
+| `Seeds/RaggedStop.EveryShardServesWithoutOneWriteNode/9` | 0 and 0, but it fails with no shift | A real bug, and not the case above, as we first thought. The leader gave its waiver, since the candidate had heard a mark of each member. The next candidate, which had the waiver, lacked one of those, and waited for ever. We infer that it came from a party to an abandoned proposal. A candidate now inherits the marks that the last one on its node heard, [unless the shard has served since](old-versions.md#a-second-reading). One on another node still does not |
+| `UnheardRefusal.NoWriteIsAcceptedBehindItInTheSameTurn` | 10 and 12 | The node hangs up before it has answered every write. The test now allows that, and reads the key to see that none ran. It then passes all 16 |

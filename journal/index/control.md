@@ -32,6 +32,7 @@ These are the [journal](../README.md)'s pages on failure detection, placement, s
 | [Handing a top over before a planned move](../hand-off-before-a-move.md) | decision | current |
 | [Keeping a node's peers few](../locality.md) | decision | current |
 | [Names and machines](../machines.md) | decision | current |
+| [No more serving at format versions 2 and 3](../old-versions.md) | decision | current |
 | [One plan and one budget for moves](../one-plan.md) | decision | current |
 | [The owners' lease](../owner-lease.md) | decision | current |
 | [When a shard may change](../pace.md) | decision | current |
@@ -46,6 +47,7 @@ These are the [journal](../README.md)'s pages on failure detection, placement, s
 | [Spreading the copies of a lost holder](../spread.md) | decision | current |
 | [Eight standbys for each owner](../standbys.md) | decision | current |
 | [The machine is what is weak, and stolen time says so](../stolen-time.md) | decision | current |
+| [What faults and moves cost clients, against the targets](../tails-measured.md) | decision | current |
 | [A new leader among 4,000 nodes](../takeover.md) | decision | current |
 | [Weak machines, and overloads that pass for faults](../weak-machines.md) | decision | current |
 | [Status names why it is not healthy](../why-not-healthy.md) | decision | current |
@@ -61,6 +63,7 @@ These are the [journal](../README.md)'s pages on failure detection, placement, s
 | Bug | State |
 |---|---|
 | [H5. A leader that was cut from some nodes kept its lease](../bugs/H5-a-cut-off-leader-keeps-its-lease.md) | fixed in part |
+| [HS1. A hot shard can make its owner pass for slow](../bugs/HS1-a-hot-owner-passes-for-slow.md) | open |
 | [A control plane that remembered nothing guessed (KN4, KN5, KN6)](../bugs/KN4-a-blank-control-plane-guessed.md) | fixed in part |
 | [O52. A backup whose link is too thin for its files never sheds them](../bugs/O52-a-thin-backup-keeps-its-files.md) | open |
 | [R2, R7. Copies can share a host or a rack that nobody has named](../bugs/R2-R7-hosts-and-racks-that-nobody-names.md) | fixed in part |

@@ -85,8 +85,12 @@ void ShardLog::OnMapChanged(const ShardEntry& entry) {
   const Epoch wanted = entry.proposal ? entry.proposal->next.epoch : Epoch{};
   if (candidate_ && candidate_->proposal().next.epoch != wanted) {
     if (leader_ && leader_->epoch() == candidate_->proposal().next.epoch) StopLeading(leader_->epoch().number);
+    heard_marks_ = candidate_->marks();
     candidate_.reset();
   }
+  // A mark also confirms a disk, and one from before the shard last served would confirm an old image.
+  const Epoch active = entry.active ? entry.active->epoch : Epoch{};
+  if (std::exchange(heard_under_, active) != active || !entry.proposal) heard_marks_.clear();
   if (entry.proposal && entry.proposal->next.owner() == self && wanted != last_stood_) Stand(entry, *entry.proposal);
   if (ended_ && entry.active && entry.active->epoch > ended_->epoch) ended_.reset();
 }
@@ -117,7 +121,8 @@ void ShardLog::Stand(const ShardEntry& entry, const Proposal& proposal) {
                            listener_.RecallCheckpoint(shard_, logged, left, std::move(done));
                          },
                          [this](NodeId owner, Task done) { listener_.PrepareMove(shard_, owner, std::move(done)); }};
-  candidate_ = std::make_unique<Candidate>(context_, shard_, entry.active, proposal, std::move(hooks), unopened_);
+  candidate_ = std::make_unique<Candidate>(context_, shard_, entry.active, proposal, std::move(hooks), unopened_,
+                                           std::exchange(heard_marks_, {}));
   unopened_.insert(epoch);
   if (RestsOnItsOwner(proposal.next)) context_.store.NoteUnopened(shard_, epoch);
   if (!stays || context_.runtime.Chaos("log.no_guess")) return;
@@ -371,7 +376,7 @@ void ShardLog::OnStanding(const EpochStatus& standing) {
 std::optional<ShardReport> ShardLog::Report() {
   std::optional<ShardReport> report = Describe();
   if (!report) return report;
-  report->needs_no_operator &= context_.marks.in_use() && TrustsDisks(context_.map.settings);
+  report->needs_no_operator &= TrustsDisks(context_.map.settings);
   if (!report->needs_no_operator) return report;
   const Instant now = context_.runtime.Now();
   confirmation_.Renew(now);

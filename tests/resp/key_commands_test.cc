@@ -111,7 +111,7 @@ TEST_F(KeyCommands, ATransactionSeesItsOwnChanges) {
 }
 
 TEST_F(KeyCommands, ARefusedCommandAbortsItsTransaction) {
-  for (const char* bad : {"NOSUCH", "GET", "SET k v EX 1", "PREFIX k", "MGET a b", "HELLO 3"}) {
+  for (const char* bad : {"NOSUCH", "GET", "PREFIX k", "MGET a b", "HELLO 3"}) {
     EXPECT_THAT(client.Pipeline({"MULTI", "SET k v", bad, "SET k w", "EXEC"}),
                 ElementsAre("+OK", "+QUEUED", StartsWith("-"), "+QUEUED", StartsWith("-EXECABORT")));
   }
@@ -131,7 +131,6 @@ TEST_F(KeyCommands, ARefusedExecEndsItsTransaction) {
 }
 
 TEST_F(KeyCommands, WhatIsUnsupportedIsNamed) {
-  EXPECT_THAT(Call("SET k v PX 10"), HasSubstr("tercet upgrade"));
   EXPECT_THAT(Call("SET k v SOON"), HasSubstr("'SOON'"));
   EXPECT_EQ(Call("DUMP k"), "-ERR unknown command 'DUMP', with args beginning with: 'k' ");
   EXPECT_THAT(Call("HSET k f v"), HasSubstr("-ERR unknown command 'HSET': Tercet leaves out hashes"));

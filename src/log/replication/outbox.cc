@@ -83,7 +83,8 @@ bool Outbox::AskForEcho(NodeId of, uint64_t question, bool can_wait) {
   Queue& queue = To(of);
   const bool follows_stream = queue.pace_ == SyncPace::kStream || runtime_.Now() - queue.streamed_at_ < kSameTurn;
   LogFrame& frame = queue.frame_;
-  frame.echo_can_wait = can_wait && follows_stream && (frame.question == 0 || frame.echo_can_wait);
+  frame.echo_can_wait =
+      can_wait && (follows_stream || runtime_.Chaos("log.late_echo")) && (frame.question == 0 || frame.echo_can_wait);
   frame.question = question;
   Note(queue, Priority::kNow);
   return frame.echo_can_wait;
@@ -136,7 +137,7 @@ void Outbox::FlushUpTo(Priority priority) {
 
 void Outbox::EndPiece(Queue& queue) {
   const std::string_view piece = std::exchange(queue.piece_, {});
-  if (piece.size() < kLeastSharedBytes) {
+  if (piece.empty() || (piece.size() < kLeastSharedBytes && !runtime_.Chaos("log.share_small_piece"))) {
     queue.run_.append(piece);
   } else {
     EndRun(queue);

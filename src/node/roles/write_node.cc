@@ -1,7 +1,6 @@
 #include "node/roles/write_node.h"
 
 #include "base/slot.h"
-#include "cluster/features.h"
 #include "shard/common/messages.h"
 #include "shard/common/recall.h"
 #include "shard/common/timely_read.h"
@@ -189,7 +188,7 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
     if (OwnedShard* owned = Route(shard)) return owned->Get(key, listener, ticket);
     listener.OnRead({&ticket, 1}, Fail(NotHere()));
   }
-  std::optional<TimeOfDay> Time() override { return TimeOfDayAt(node_); }
+  TimeOfDay Time() override { return TimeOfDayAt(node_); }
   UnixMs LoggedWall(Slot slot) override {
     const size_t shards = node_.map().shards.size();
     return shards == 0 ? 0 : LoggedWallOf(ShardOf(slot, shards)).value_or(0);
@@ -200,7 +199,9 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
   }
 
  private:
-  bool WaitsForFlush(const ReadMode& mode) const { return mode.unhurried && group_commit_.stream(); }
+  bool WaitsForFlush(const ReadMode& mode) const {
+    return mode.unhurried && (group_commit_.stream() || node_.runtime.Chaos("read.await_flush"));
+  }
 
   void Read(ShardId shard, Query query, AnswerCallback done) override {
     const ScanPace::Line line = ScanPace::LineOfBegun(query);
@@ -264,7 +265,6 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
   }
   void OnSealing(ShardId shard) override { Of(shard).OnSealing(); }
   void PrepareMove(ShardId shard, NodeId owner, Task done) override {
-    if (!features::kShortenLog.In(node_.control.version())) return done();
     node_.peers.Call(owner, ShortenLog{shard}, ShortenLog::kLongest,
                      [done = std::move(done)](const Result<ShortenLog::Reply>&) mutable { done(); });
   }
@@ -315,7 +315,7 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
     return owned != nullptr && owned->clock().started() ? std::optional(owned->clock().LoggedWall()) : std::nullopt;
   }
   // A write that came just after a stall is not refused, since the time is back within a round trip.
-  bool StillLacksTime() { return !node_.clock.awaits_witnesses() && !Time().value_or(TimeOfDay()).known(); }
+  bool StillLacksTime() { return !node_.clock.awaits_witnesses() && !Time().known(); }
   void Queue(StagedWrite write, std::string_view entries) override {
     OwnedShard* owned = Route(write.shard);
     if (const Error* earlier = outcomes_.UnheardRefusal(write.slot)) {
