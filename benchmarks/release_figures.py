@@ -122,6 +122,78 @@ def valkey() -> None:
         load.read_back()
 
 
+def requests(result: dict[str, Any]) -> str:
+    """Thousands of requests a second, microseconds for each, in all and by role, and the p99 of each kind."""
+    total = result["total"]
+    kinds = [total[kind] for kind in ("write", "read", "scan") if total[kind]["done"]]
+    done = sum(kind["done"] for kind in kinds)
+    cpu = total["cpu_seconds"]
+    roles = "=" + "+".join(f"{1e6 * cpu[role] / done:.1f}" for role in ROLES) if "write" in cpu else ""
+    return (f"{done / result['seconds'] / 1e3:.0f}k {1e6 * sum(cpu.values()) / done:.2f}us{roles} p"
+            + "/".join(shown(kind["p99_ms"] or 0) for kind in kinds) + f" {total['errors'] or ''}")
+
+
+def cold_reads(load: Load) -> None:
+    for name, flags in (("get", "--ops get"), ("mget", "--ops mget --batch 6"), ("prefix", "--ops scan --depth 10")):
+        print("", name, requests(load.run(f"{flags} --backup-share 0", 1, 2, 8)))
+
+
+def reads_and_crowd(store: str, load: Load) -> None:
+    result = load.run(CASES["five-reads"].flags.format(pipes=best_pipes(store, "state")), 2, 6, 8)
+    print(" five", brief(result), requests(result))
+    print(" crowd", requests(load.run("--ops set=1,get-hot=1 --backup-share 0 --connections 6000 --depth 1", 1, 3, 8)))
+
+
+def valkey_others() -> None:
+    with peer_cluster("valkey", "state", options) as target:
+        load = Load(target)
+        print(" rollout", brief(load.run(f"{SURGING} {best_pipes('valkey', 'state')}", 2, 7)))
+        cold_reads(load)
+        reads_and_crowd("valkey", load)
+        load.read_back()
+
+
+def others(program: str, rate: str, seconds: str) -> None:
+    with cluster(program, "") as load:
+        print(" closed", brief(load.run(f"{SURGING} {best_pipes('tercet', 'state')}", 2, 3)))
+        held(program, load, float(rate), int(seconds))
+        reads_and_crowd("tercet", load)
+
+
+def cold(program: str) -> None:
+    """As in reads.py, the keys are in the deep levels, and about three times as many as the owners' caches hold."""
+    with cluster(program, "--set hand_off_after=3s --set cache_bytes=256MiB") as load:
+        load.run("--ops get --rate 1k", 0, 6)
+        print(" debt", debt(program))
+        cold_reads(load)
+
+
+def history(program: str, seconds: str) -> None:
+    """The program may be `valkey`, which is also tried with fewer requests in flight."""
+    store = "valkey" if program == "valkey" else "tercet"
+    with contextlib.ExitStack() as stack:
+        load = (Load(stack.enter_context(peer_cluster(store, "history", options)), "history", 1300) if store == "valkey"
+                else stack.enter_context(cluster(program, "", "history", 1300)))
+        flags = CASES["history"].flags
+        result = load.run(flags.format(pipes=best_pipes(store, "history")), 1, int(seconds), 8)
+        rates = [second["writes_per_second"] / 1e3 for second in result["timeline"][1:]]
+        print("", full(result), "by 4 s:", *(f"{sum(rates[at:at + 4]) / 4:.0f}" for at in range(0, len(rates), 4)))
+        if store == "valkey":
+            print(" 96x100", brief(load.run(flags.format(pipes="--connections 96 --depth 100"), 1, 5, 8)))
+            load.read_back()
+
+
+def two_million(program: str) -> None:
+    with cluster(program, "--write 8 --merge 2 --backup 4") as load:
+        held(program, load, 2e6, 8)
+
+
+def many_shards(program: str) -> None:
+    with cluster(program, "--shards 4096") as load:
+        print(" closed", brief(load.run(f"{SURGING} {best_pipes('tercet', 'state')}", 1, 4)))
+        print(" open", full(load.surge(200e3, 3)))
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--dir", type=Path, required=True)
