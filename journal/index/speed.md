@@ -51,6 +51,7 @@ These are the [journal](../README.md)'s pages on the cost of requests, overload,
 | [The figures of release 0.1.0](../figures-of-0.1.0.md) | figures | of its time |
 | [The figures of 0.2.0](../figures-of-0.2.0.md) | figures | of its time |
 | [The figures of 0.6.0](../figures-of-0.6.0.md) | figures | current |
+| [The figures of 0.6.0, with long holds](../figures-with-long-holds.md) | figures | current |
 | [Release 0.6.0 on real machines](../fleet-of-0.6.0.md) | figures | current |
 | [Two billion keys on real machines](../fleet.md) | figures | of its time |
 | [Release 0.1.0 against its goals of scale](../scaling-of-0.1.0.md) | figures | of its time |

@@ -43,6 +43,7 @@ Begin a new patch with a line such as `Base: 016d6a7b. Result: No gain.`, and na
 | [reads-at-a-beat](reads-at-a-beat.patch) | 737470ab | No gain beyond the noise, and reads took 1 ms longer. | [What packets cost in the rollout mix](../packets.md); [Reads in stages](../staged-reads.md) |
 | [reclaim-model](reclaim-model.patch) | f571137c | A model of the ways to reclaim value files. | [What overwrites of large values cost](../large-values.md) |
 | [refuse-under-a-lost-table](refuse-under-a-lost-table.patch) | 2cd7f7f6 | An unfinished attempt to refuse reads beneath a lost table. | [R4. One lost value brought hundreds of other keys' old values back](../bugs/R4-one-lost-value-brought-old-values-back.md) |
+| [release-figures](release-figures.patch) | 19490950 | The driver of the figures with long holds. | [The figures of 0.6.0, with long holds](../figures-with-long-holds.md) |
 | [removed-fences](removed-fences.patch) | a166cc32 | Removes each fence in turn, to test the checker. | [The checker of commits](../commit-checker.md) |
 | [resting-fetches](resting-fetches.patch) | c5431c1 | A trial of pacing a new member's fetches. Not kept. | [Filling a new backup under load](../catch-up.md) |
 | [rows-lend-too](rows-lend-too.patch) | a1d51116 | Gained nothing. | [U3. With thousands of shards, a merge node passed the formula for memory](../bugs/U3-many-shards-pass-the-memory-formula.md) |
