@@ -19,17 +19,34 @@ One walk serves all shards, so each log object is read once. What matches goes t
 
 ## The last seconds
 
-The archive ends two or three seconds ago. Before each batch the command reads on until the log is past its own start and at most 10 s old. It then reads the key's value, version and expiry, and writes on condition of the value. A refused write goes through all of that again, which is why it does not use `transfer::Writes`: that would repeat it up to a minute later, unchecked.
+The archive ends two or three seconds ago. Before each batch the command reads on until the log is past its own start and at most 10 s old. It then reads the key's value, version and expiry, and writes on a condition. A refused write goes through all of that again, which is why it does not use `transfer::Writes`: that would repeat it up to a minute later, unchecked.
 
-At first the value was the only condition. A trial then lost a meter's report of the same value with a higher version, and a second `DELIFNEWER`, which came between the read and the write. So each write is now a transaction that ends in `EXEC IFNEWER key v+1`, where `v` is the version that was read. No versioned write can be undone.
+At first the value was the only condition. A trial then lost a meter's report of the same value with a higher version, so `EXEC IFNEWER` was added. That still undid a write of the same bytes ([RK2](bugs/RK1-RK2-later-writes-that-a-rollback-cannot-see.md)). Both compared states, where the question is whether there was a write.
 
-Two writes without a version stay invisible ([RK1, RK2](bugs/RK1-RK2-later-writes-that-a-rollback-cannot-see.md)). A `DEL` of an absent key logs nothing. A write that keeps the value is missed if it comes after the log's end, or after the read if it changes the expiry.
+The condition is now `EXEC UNWRITTEN key index`, where the index is how far the command has read that shard's log. Tables keep no index for a key, so the owner knows the answer only for keys that it was asked about before that index, in this epoch (`src/api/quiet_keys.h`). Any other question fails, and starts the tracking. So a failover, a full table and a wrong clock each cost only another try. The command asks about 65,536 keys ahead, and waits once for the archive to pass that point.
 
-| To close the second | Only reasoned |
+| Option, only reasoned | Why not |
 |---|---|
-| `WATCH`, wait until the archive has passed that moment, and `EXEC` | Exact, but a connection watches one slot, and a round takes 4 s. All slots would take 512 connections for two minutes, and millions of watches would evict those of real clients |
+| `WATCH`, wait for the archive, and `EXEC` | A connection watches one slot, and the watches would evict those of real clients. They also go by a 32-bit hash: beside 100,000 busy keys, 7 of 300,000 would abort for ever |
 | Read the log afterwards, and redo what was undone | The wrong value is served meanwhile, and a kill loses the repair |
-| A write on condition that the key is unwritten since a log index | Exact, but tables keep no index for a key, so it is a new stored form |
+| An index in each stored state | Every write pays for it, for good |
+| The owner notes all its writes while a rollback runs | 1.5 million entries for 3 s at 500,000 writes a second. A filter in their place never passes the neighbours of busy keys |
+
+## Writes that change nothing
+
+A `DEL` of an absent key logged nothing, so a key that a mistake had deleted came back (RK1). The same held for `GETDEL`, for the gaps that `DELPREFIX` and `DELRANGE` pass, and for a `PERSIST` of a key whose expiry the mistake had removed. Each now leaves a **no-op** in front of its batch, which names the key or the range. A failed condition leaves none, since its client was told that nothing was written.
+
+| Option, only reasoned | |
+|---|---|
+| A tombstone | It fills memtables and tables, also on a full disk. The feed would show it and `WATCH` would abort. A range has no keys to give one |
+| A tombstone only over another | Merges drop tombstones, so it would miss old mistakes |
+| A record of a new kind | It doubles the records of a tracker, whose transactions delete absent keys |
+| An item beside the stamps | Chosen. Such a write already waits for a record, which grows by the key and 4 bytes. Every other reader skips it, and the log is trimmed as an idle one is |
+| That only while the archive is on | An archive that is stopped and started may have no hole, and would lack them |
+
+No-ops need format version 5. An owner that logs them also writes the era of each second, and the command refuses a log without that after `--until`. `tercet delete` scans first, so it names only the keys that it finds.
+
+## Other surprises
 
 A second run finds its own writes in the log. It tells them by the value, and counts them as back already. `--until now` is refused, since a second run would take the corrections between the two for the mistake.
 

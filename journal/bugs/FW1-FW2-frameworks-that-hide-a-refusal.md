@@ -14,4 +14,14 @@ Area: gateway. Kind: bug. State: open.
 secret. Splitting batches would cure the second, and give up their atomicity in silence. Neither was tried.
 [The manual](../../docs/clients.md#frameworks) says what works.
 
+**Can the server make them loud?** We read django-redis 5.2, redis-py 4.3.4 and @keyv/redis 5.1.6, and built none of
+these.
+
+| Option | Why not |
+|---|---|
+| Another error for `EVAL` | The fallback catches every `ResponseError`. redis-py makes something else only of `NOAUTH`, `LOADING` and a few texts about passwords and clients. Each is false, and others retry on them or log in again |
+| Close the connection at `EVAL` | That is loud for django-redis. But it loses the replies of all who share the connection, and starts a quarantine. Libraries that resend after a reconnect would loop, and a program that probes for scripts would break |
+| Refuse a plain `SET` of a key whose script was just refused | The `SET` may come on another connection of the pool, or through another gateway. It would also break a lone `incr`, which is right today |
+| Anything for keyv | `setMany` and `getMany` catch every exception, a lost connection too. No reply can pass that. Only its own `throwOnErrors` does |
+
 **Tests.** `tests/known/test_frameworks.py`.

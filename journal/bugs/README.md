@@ -18,7 +18,6 @@ Each page says what was tried, or that nothing was. The [README](../../docs/know
 | R75 | [Random seeds missed some planted faults](R75-faults-that-only-scripts-catch.md) |
 | K37 | [A restore can't go on once its second has expired](K37-a-restore-outlasted-its-second.md) |
 | FW1, FW2 | [Frameworks that hide a refusal](FW1-FW2-frameworks-that-hide-a-refusal.md) |
-| RK1, RK2 | [Later writes that a rollback can't see](RK1-RK2-later-writes-that-a-rollback-cannot-see.md) |
 | RM1 | [Moves of files filled the holders' disks](RM1-moves-filled-the-holders-disks.md) |
 | TF2 | [Two histories in two chains go unnoticed](TF2-two-histories-in-two-chains.md) |
 | V10 | [A frozen node is found late](V9-V10-the-price-of-calm-under-overload.md) |
@@ -327,6 +326,7 @@ Many of these pages end with a narrower case that is left.
 | RB2 | [A full disk tried only the reclaim that it had no room for](RB2-a-full-disk-tried-only-the-largest-reclaim.md) |
 | RB3 | [A write that came before the node's first map entered the wrong shard](RB3-a-write-entered-the-wrong-shard.md) |
 | RC1 | [A write with no receipt ran after a later one](RC1-a-write-with-no-receipt-ran-after-a-later-one.md) |
+| RK1, RK2 | [Later writes that a rollback can't see](RK1-RK2-later-writes-that-a-rollback-cannot-see.md) |
 | RS1 | [A standby emptied itself after a hole in the archive](RS1-a-standby-emptied-itself-after-a-hole.md) |
 | RS2 | [A follower skipped writes after its source's clocks were set back](RS2-a-follower-changed-chains-unawares.md) |
 | RS3 | [Two commands that restored the same second mixed two bases](RS3-two-restores-mixed-two-bases.md) |

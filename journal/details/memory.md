@@ -80,4 +80,5 @@ The last two terms have fixed limits, which must leave room for a request of 64 
 | Chunks of files that arrive | 60 MiB | No more are asked for. |
 | The log's index | 12 bytes for each record, which counts as 128 or more toward `debt_limit_bytes` | Writes are slowed. |
 | [Receipts](receipts.md) of replies that a gateway may not have heard | 128 MiB | The oldest are forgotten. |
+| Keys that a [rollback](../rollback.md#the-last-seconds) has an owner track | 25 MiB | The rollback waits, and asks again. |
 | At start-up | One log segment | |

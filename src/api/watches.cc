@@ -43,6 +43,7 @@ void Watches::ForgetSlots(size_t first, size_t end) {
 
 void Watches::Tick(Instant now) {
   now_ = now;
+  quiet_keys_.Tick(now);
   for (auto next = by_age_.begin(); next != by_age_.end() && now - next->since >= kLongest - kAfterlife;) {
     const Watch& watch = *next++;
     if (now - watch.since > kLongest) Erase(watch.name, watch.name);

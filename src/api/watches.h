@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "api/quiet_keys.h"
 #include "base/ids.h"
 #include "base/units.h"
 
@@ -35,6 +36,8 @@ class Watches {
   // Call it about once a second.
   void Tick(Instant now);
 
+  QuietKeys& quiet_keys() { return quiet_keys_; }
+
  private:
   // Two keys with the same hash can only cause a needless abort.
   struct Name {
@@ -55,6 +58,7 @@ class Watches {
   void Erase(Name first, Name last);
 
   std::list<Watch> by_age_;
+  QuietKeys quiet_keys_;
   std::map<Name, std::list<Watch>::iterator> by_name_;
   Instant now_;
   // Both are empty until the first watch.

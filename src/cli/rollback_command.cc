@@ -5,6 +5,7 @@
 #include <mutex>
 #include <thread>
 
+#include "api/quiet_keys.h"
 #include "archive/read/changes.h"
 #include "base/calendar.h"
 #include "base/quantity.h"
@@ -25,10 +26,11 @@ namespace {
 
 using transfer::TimeOfDayNow;
 
-// No key is put back while the log that has been read of its shard is older than this.
+// No key is judged while the log that has been read of its shard is older than this.
 constexpr UnixMs kMostUnseenMs = 10 * kSecondMs;
 constexpr UnixMs kArchivePatienceMs = kTransferPatience / 1ms;
 constexpr Duration kArchivePollEvery = 200ms;
+constexpr UnixMs kTrackAgainAfterMs = QuietKeys::kLongest / 2ms;
 
 struct RollbackFlags {
   DataFlags data;
@@ -88,7 +90,8 @@ class Rollback {
       mistakes.reserve(batch.size());
       for (const archive::Change& change : batch)
         mistakes.push_back({TransferRow(change.key, change.before), TransferRow(change.key, change.after)});
-      return undoer.Undo(mistakes, [&] { return WrittenSince(**changes, batch); }).map([&] {
+      const auto read_log = [&](UnixMs past) { return ReadLog(**changes, batch, past); };
+      return TrackAhead(**changes, batch, undoer).and_then([&] { return undoer.Undo(mistakes, read_log); }).map([&] {
         const std::lock_guard lock(mutex_);
         counts_ = fmt::format(" At shard {} of {}. {}", batch.back().shard, place_.label().shard_count, Counts(undoer));
       });
@@ -157,16 +160,30 @@ class Rollback {
                                              FormatTime(flags_.until), ExplainMismatch(unused.front())));
   }
 
-  // Waits until the log has every write from before this command, and all but the last few seconds. It waits for as
-  // long as it gains on the present.
-  Result<std::vector<bool>> WrittenSince(archive::Changes& changes, std::span<const archive::Change> batch) const {
+  Result<> TrackAhead(archive::Changes& changes, std::span<const archive::Change> batch, transfer::Undoer& undoer) {
+    Result<> tracked;
+    if (keys_ahead_ < batch.size() || TimeOfDayNow() > track_again_at_) {
+      track_again_at_ = TimeOfDayNow() + kTrackAgainAfterMs;
+      tracked = changes.KeysAhead(batch).and_then([&](const Strings& keys) {
+        keys_ahead_ = keys.size();
+        return undoer.Track(keys);
+      });
+    }
+    keys_ahead_ -= std::min(keys_ahead_, batch.size());
+    return tracked;
+  }
+
+  // Waits until the log has every write from before this command and before `past`, and all but the last few seconds.
+  // It waits for as long as it gains on the present.
+  Result<std::vector<std::optional<LogIndex>>> ReadLog(archive::Changes& changes,
+                                                       std::span<const archive::Change> batch, UnixMs past) const {
     UnixMs least_lag = UINT64_MAX;
     for (UnixMs gained_at = 0;; std::this_thread::sleep_for(kArchivePollEvery)) {
       const Result<UnixMs> second = changes.CatchUp(batch);
       if (!second) return Fail(second.error());
       const UnixMs now = TimeOfDayNow();
       const UnixMs lag = now - std::min(now, *second);
-      if (*second > must_pass_ && lag <= kMostUnseenMs) return changes.WrittenSince(batch);
+      if (*second > std::max(must_pass_, past) && lag <= kMostUnseenMs) return changes.UnwrittenUpTo(batch);
       if (lag < least_lag) std::tie(least_lag, gained_at) = std::pair(lag, now);
       if (now > gained_at + kArchivePatienceMs) return ArchiveEndsAt(*second);
     }
@@ -182,6 +199,8 @@ class Rollback {
   const RollbackFlags& flags_;
   archive::Repository& place_;
   UnixMs must_pass_ = 0;
+  size_t keys_ahead_ = 0;  // Tracked, and not yet in a batch.
+  UnixMs track_again_at_ = 0;
   std::atomic<UnixMs> log_second_ = 0;
   std::mutex mutex_;  // Guards the rest.
   std::string counts_;

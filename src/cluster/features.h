@@ -33,4 +33,7 @@ inline constexpr Feature kStemLists{5};
 // Each backup checks the shards that it ships for a snapshot.
 inline constexpr Feature kSharedSnapshotChecks{5};
 
+// A batch names the keys that a write found as it wanted them. The seconds of such a log all have their era.
+inline constexpr Feature kNoOps{5};
+
 }  // namespace tercet::features

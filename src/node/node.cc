@@ -112,7 +112,7 @@ class RunningNode final : public Node, ControlLink::Host {
     auto role = MakeRole(options_.role, context_);
     if (!role) return Fail(role.error());
     role_ = std::move(*role);
-    role_->logs().seconds().Follow(control_.archive().order(), clock_);
+    role_->logs().seconds().Follow(control_, clock_);
     ServeCommitted(peers_, role_->logs());
     if (Backend* backend = role_->backend()) {
       clients_ = std::make_unique<RespServer>(

@@ -34,6 +34,13 @@ std::string EncodeStamps(const ShardTime& time) {
   return stamps;
 }
 
+void AppendNoOp(Buffer& batch, const NoOp& no_op) {
+  std::string head{static_cast<char>(kNoOpKind), '\0'};
+  PutVarint(head, no_op.key.size());
+  PutVarint(head, no_op.end.size());
+  for (const std::string_view part : {std::string_view(head), no_op.key, no_op.end}) batch.Append(part);
+}
+
 void AppendMutation(Buffer& batch, const Mutation& mutation, size_t large_value_bytes) {
   State state{.version = mutation.version, .forget_at = mutation.forget_at};
   Buffer compressed;

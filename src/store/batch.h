@@ -20,10 +20,20 @@ struct Mutation {
   UnixMs forget_at = 0;                   // Of a deletion's version. The owner sets it.
   UnixMs expires_at = 0;                  // Of a value, unless zero.
   bool from_now = false;                  // `expires_at` is a span, which counts from when the write enters the log.
+  bool no_op = false;  // It is the NoOp of `key`, with any `value` as its end. No blind write has one.
+};
+
+// Keys that a write found already as it wanted them, as a DEL finds an absent key. It changes nothing and never leaves
+// the log. Only a rollback reads it, since it must not undo that write either.
+struct NoOp {
+  std::string_view key;
+  std::string_view end;  // Unless it is empty, all keys in [key, end) are meant.
+
+  bool Names(std::string_view other) const { return end.empty() ? other == key : key <= other && other < end; }
 };
 
 // A batch is encoded mutations, one after another: the body of a log record. Batches may be concatenated, and the whole
-// may start with stamps.
+// may start with stamps and no-ops.
 // A value of `large_value_bytes` or more is compressed here, once, and stays so until a client reads it.
 void AppendMutation(Buffer& batch, const Mutation& mutation, size_t large_value_bytes);
 void AppendMutation(std::string& batch, const Mutation& mutation, size_t large_value_bytes);
@@ -31,6 +41,12 @@ void AppendMutation(std::string& batch, const Mutation& mutation, size_t large_v
 // A stamp raises one of the shard's logged times, from the end of its batch on. It starts like an entry with no state,
 // with its kind in place of the key's size. This makes one for each of the times that is not zero.
 std::string EncodeStamps(const ShardTime& time);
+
+// A no-op starts like a stamp of this kind. Requires: features::kNoOps, and `batch` has no entry yet.
+inline constexpr uint8_t kNoOpKind = 3;
+static_assert(ShardTime::Kinds().size() <= kNoOpKind);
+void AppendNoOp(Buffer& batch, const NoOp& no_op);
+inline constexpr auto kSkipNoOps = [](const NoOp&) {};
 
 // A key and its encoded state: flags, version, deadline and value, or a tombstone. Batches, memtables and tables all
 // hold states in this one encoding, so that they pass from one to the next uninterpreted.
@@ -47,10 +63,10 @@ void AppendExpiring(Buffer& batch, const Entry& entry, UnixMs expires_at);
 
 // Consumes the first item of `batch`, and gives it to the handler of its kind. Returns false, and leaves `batch` as it
 // is, at bytes that are no item. There is one handler for each kind, so a new kind does not compile until every walk
-// says what it does with it.
-template <class OnStamp, class OnEntry>
+// says what it does with it, unless it changes nothing.
+template <class OnStamp, class OnEntry, class OnNoOp = decltype(kSkipNoOps)>
 [[nodiscard, gnu::always_inline]] inline bool VisitFirst(std::string_view& batch, const OnStamp& on_stamp,
-                                                         const OnEntry& on_entry) {
+                                                         const OnEntry& on_entry, const OnNoOp& on_no_op = {}) {
   std::string_view rest = batch;
   uint64_t key_bytes = 0;
   uint64_t state_bytes = 0;
@@ -65,6 +81,14 @@ template <class OnStamp, class OnEntry>
     return false;
   }
   if (state_bytes == 0) [[unlikely]] {
+    if (key_bytes == kNoOpKind) {
+      uint64_t end_bytes = 0;
+      if (!GetVarint(rest, key_bytes) || !GetVarint(rest, end_bytes)) return false;
+      if (key_bytes > rest.size() || end_bytes > rest.size() - key_bytes) return false;
+      batch = rest.substr(key_bytes + end_bytes);
+      on_no_op(NoOp{rest.substr(0, key_bytes), rest.substr(key_bytes, end_bytes)});
+      return true;
+    }
     static constexpr auto kKinds = ShardTime::Kinds();
     ShardTime time;
     if (key_bytes >= kKinds.size() || !GetVarint(rest, time.*kKinds[key_bytes])) return false;
@@ -99,14 +123,15 @@ void VisitBatch(std::string_view batch, const OnStamp& on_stamp, const OnEntry& 
 
 inline constexpr auto kSkipStamps = [](const ShardTime&) {};
 
-// Consumes the stamps at the start of `batch`. A time that has none is zero.
-inline ShardTime TakeStamps(std::string_view& batch) {
+// Consumes the stamps and no-ops at the start of `batch`. A time that has no stamp is zero.
+template <class OnNoOp = decltype(kSkipNoOps)>
+ShardTime TakeStamps(std::string_view& batch, const OnNoOp& on_no_op = {}) {
   ShardTime time;
   // The second byte of an entry is never zero.
   while (batch.size() > 1 && batch[1] == '\0') [[unlikely]] {
-    TERCET_CHECK(VisitFirst(
-        batch, [&time](const ShardTime& stamp) { time.RaiseTo(stamp); }, [](const Entry&) {}));
-  }
+      TERCET_CHECK(VisitFirst(
+          batch, [&time](const ShardTime& stamp) { time.RaiseTo(stamp); }, [](const Entry&) {}, on_no_op));
+    }
   return time;
 }
 

@@ -157,6 +157,12 @@ CASES: dict[str, tuple[Any, ...]] = {
     "created and deleted later": ([OLD], [DEL], [BAD, DEL], "left", None, -2, None),
     "created and expired later": ([OLD], [DEL], [(*BAD, "PXAT", SOON)], "left", None, -2, None),
     "deleted twice": ([OLD], [DEL], [("DELIFNEWER", 9)], "left", None, -2, b"9"),
+    "deleted again": ([OLD], [DEL], [DEL], "left", None, -2, None),
+    "unlinked again": ([OLD_5], [DEL], [("UNLINK",)], "left", None, -2, b"5"),
+    "taken again": ([OLD], [DEL], [("GETDEL",)], "left", None, -2, None),
+    "deleted twice by mistake": ([OLD], [DEL, DEL], [], "back", b"old", -1, None),
+    "not deleted again": ([OLD], [DEL], [("DELIFEQ", "old"), ("PERSIST",)], "back", b"old", -1, None),
+    "persisted again": ([(*OLD, "PXAT", LATER)], [("PERSIST",)], [("PERSIST",)], "left", b"old", -1, None),
     "deleted before its deadline": ([OLD], [("PEXPIREAT", SOON)], [DEL], "left", None, -2, None),
 }
 
@@ -227,6 +233,52 @@ def test_a_versioned_write_between_its_read_and_its_write_is_kept() -> None:
         with relay(cluster, at_first({b"SET": lambda: send(cluster, later)})) as connect:
             assert tercet(*command, connect).stdout == counts(1, 3)
         assert values(cluster, keys) == [b"bad", b"bad", None, b"old"]
+
+
+def test_a_deletion_of_a_range_keeps_the_keys_that_it_passed_deleted() -> None:
+    keys = ["{a}1", "{a}2", "{b}1", "{b}2", "{b}3", "{c}1", "{c}3", "{d}1"]
+    with new_cluster() as cluster:
+        cluster.run("archive", "start", "--to=history")
+        set_all(cluster, [*keys, "{c}2"], "old")
+        to = next_second()
+        send(cluster, [("DEL", key) for key in keys])
+        until = next_second()
+        assert send(cluster, [("DELPREFIX", "{a}"), ("DELRANGE", "{b}2", "{b}3"), ("DELPREFIX", "{c}", "LIMIT", 1),
+                              ("DELPREFIX", "{d}", "LIMIT", 0)]) == [0, 0, 1, 0]
+        cluster.run("rollback", "--from=history", f"--to={to}", f"--until={until}", "--match=*")
+        assert [key for key, value in zip(keys, values(cluster, keys)) if value] == ["{b}1", "{b}3", "{c}3", "{d}1"]
+
+
+@pytest.mark.parametrize("moment", [b"UNWRITTEN", b"GET", b"IFEQ"])
+@pytest.mark.parametrize("fails_over", [False, True])
+def test_a_last_write_that_changes_nothing_is_kept(moment: bytes, fails_over: bool) -> None:
+    keys = ["same value", "deleted again", "{range}:deleted", "plain"]
+
+    def write_again() -> None:
+        send(cluster, [("SET", keys[0], "bad"), ("DEL", keys[1]), ("DELPREFIX", "{range}")])
+        if fails_over:
+            cluster.kill("write-1")
+
+    with new_cluster(write=3) as cluster:
+        cluster.run("archive", "start", "--to=history")
+        set_all(cluster, keys, "old")
+        to = next_second()
+        send(cluster, [("SET", keys[0], "bad"), ("DEL", keys[1]), ("DEL", keys[2]), ("SET", keys[3], "bad")])
+        command = ["rollback", "--from=history", f"--to={to}", f"--until={next_second()}", "--match=*"]
+        with relay(cluster, at_first({moment: write_again})) as connect:
+            assert tercet(*command, connect).stdout == counts(1, 3)
+        assert values(cluster, keys) == [b"bad", None, None, b"old"]
+
+
+def test_deletions_of_absent_keys_take_no_lasting_room() -> None:
+    def bytes_in(*folders: str) -> int:
+        return sum(path.stat().st_size for folder in folders for path in Path("cluster").glob(f"*/{folder}/*"))
+
+    with new_cluster() as cluster:
+        for _ in range(20):
+            assert set(send(cluster, [("DEL", os.urandom(4000)) for _ in range(1000)])) == {0}
+        cluster.wait_status(lambda status: status["debt_bytes"] == 0)
+        assert bytes_in("top", "deep") == 0 < bytes_in("log")
 
 
 def test_it_goes_on_after_a_kill_and_through_a_failover_and_a_resize() -> None:

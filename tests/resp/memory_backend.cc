@@ -116,7 +116,7 @@ void MemoryBackend::ApplyLater(Slot slot) {
     queue.pop_front();
     for (const Mutation& mutation : write.decide(Evaluate(std::nullopt, write.reads).rows)) {
       TERCET_CHECK(SlotOf(mutation.key) == slot);
-      Apply(mutation);
+      if (!mutation.no_op) Apply(mutation);
     }
     listener_->OnWritten({&write.ticket, 1}, nullptr);
   });

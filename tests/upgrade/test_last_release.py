@@ -9,7 +9,8 @@ from pathlib import Path
 import pytest
 
 from ops.gateways import Client
-from ops.test_archive import ROWS, export, listing, load, read
+from ops.test_archive import ROWS, export, listing, load, read, refusal
+from ops.test_rollback import counts, make_mistake, send
 from support.cluster import TERCET, Cluster, tercet, wait_until
 from upgrade.rolling import LAST_RELEASE, NEWEST_VERSION, in_upgrade_order, program_of, restart, upgrade
 
@@ -106,6 +107,20 @@ def test_a_client_and_the_archive_go_on_through_the_upgrade(cluster):
     assert export("--from=history", after) == export("--dir=cluster")
     assert len(listing("--from=history")["times"]) == 1
     tercet("snapshot", "verify", "--from=history")
+
+
+def test_no_ops_are_logged_only_after_the_upgrade_and_a_rollback_knows_that(cluster):
+    cluster.run("archive", "start", "--to=history", program=program_of())
+    for name in in_upgrade_order(cluster):
+        restart(cluster, name, TERCET)
+    cluster.start("gateway-1")
+    early = [*make_mistake(cluster, ["key"]), "--match=key", "--dir=cluster"]
+    assert send(cluster, [("DEL", "absent")]) == [0]
+    snapshot = cluster.run("snapshot", "create", "--to=history").stdout.split()[-1]
+    tercet("export", "--from=history", snapshot, "--out=old.jsonl", program=program_of())
+    upgrade(cluster, NEWEST_VERSION)
+    assert "--until is before `tercet upgrade`" in refusal(*early)
+    assert cluster.run(*make_mistake(cluster, ["other"]), "--match=other").stdout == counts(1, 0)
 
 
 def test_a_snapshot_after_a_purge_does_not_wait_for_an_old_backups_next_bases(cluster):

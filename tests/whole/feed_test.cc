@@ -24,6 +24,7 @@ TEST_F(ChangeFeed, HasEachCommittedWriteOnceAndNoRefusedOneOrExpiry) {
   for (const probe::Command& command : std::vector<probe::Command>{{"SET", "{t}a", "1", "IFNEWER", "7"},
                                                                    {"SET", "{t}a", "late", "IFNEWER", "6"},
                                                                    {"DEL", "{t}a"},
+                                                                   {"DEL", "{t}a", "{t}absent"},
                                                                    {"MSET", "{t}b", "", "{t}c", large},
                                                                    {"INCRBY", "{t}n", "5"},
                                                                    {"PEXPIREAT", "{t}n", soon}})

@@ -17,6 +17,8 @@ constexpr uint64_t kStageBufferBytes = 32 * kMiB;
 constexpr size_t kMostBatchChanges = 32768;
 // For the rows after the period, and as much for those before it.
 constexpr uint64_t kMostBatchBytes = 16 * kMiB;
+constexpr size_t kMostKeysAhead = 2 * kMostBatchChanges;
+constexpr size_t kMostBytesAhead = 8 * kMiB;
 
 // Adds the chains that carry the shard's log on from `base`.
 Result<> AddLaterChains(const Catalog& catalog, const BaseInfo& base, std::set<uint64_t>& chains) {
@@ -92,28 +94,47 @@ Result<> Changes::ReadPeriod(const std::function<void(std::string_view)>& on_wri
 }
 
 Result<> Changes::Advance(UnixMs goal) {
-  return walk_.Advance([this](const Record& record, std::string_view entries) { return Apply(record, entries); }, goal);
+  return walk_.Advance([this](const Record& record, std::string_view batch) { return Apply(record, batch); }, goal);
 }
 
-Result<> Changes::Apply(const Record& record, std::string_view entries) {
+Result<> Changes::Apply(const Record& record, std::string_view batch) {
   Shard& shard = shards_.at(record.shard());
   if (const std::optional<UnixMs> second = SecondOf(record)) {
     if (shard.stage == Stage::kBefore && *second >= from_ && record.index() > shard.base.chain.timed_after)
       shard.stage = Stage::kDuring;
     if (shard.stage == Stage::kDuring && *second >= until_ && record.index() > shard.until_timed_after)
       shard.stage = Stage::kAfter;
+    if (shard.stage == Stage::kAfter && !LogsNoOps(record)) {
+      return Fail(Code::kInvalid, "--until is before `tercet upgrade`, so the log does not show every later write");
+    }
     if (*second != kUnknownSecond) on_second_(*second);
   }
-  if (entries.empty()) return {};
-  if (shard.stage == Stage::kBefore) return shard.before.Apply(entries);
-  if (shard.stage == Stage::kDuring) {
-    shard.changed = true;
-    VisitBatch(entries, kSkipStamps, [this](const Entry& entry) { on_write_(entry.key); });
-    return shard.during.Apply(entries);
-  }
-  std::string keys;
-  VisitBatch(entries, kSkipStamps, [&keys](const Entry& entry) { AppendMutation(keys, {entry.key}, SIZE_MAX); });
-  return shard.after.Apply(keys);
+  if (record.kind() == RecordKind::kWrites) shard.last_writes = record.index();
+  if (shard.stage == Stage::kAfter) return NoteLater(shard, batch);
+  TakeStamps(batch);
+  if (batch.empty()) return {};
+  if (shard.stage == Stage::kBefore) return shard.before.Apply(batch);
+  shard.changed = true;
+  VisitBatch(batch, kSkipStamps, [this](const Entry& entry) { on_write_(entry.key); });
+  return shard.during.Apply(batch);
+}
+
+Result<> Changes::NoteLater(Shard& shard, std::string_view batch) {
+  Result<> noted;
+  Buffer tombstone;
+  const auto note = [&](std::string_view key) {
+    tombstone.Clear();
+    AppendMutation(tombstone, {key}, SIZE_MAX);
+    if (noted) noted = shard.after.Apply(tombstone.view());
+    return noted.has_value();
+  };
+  TakeStamps(batch, [&](const NoOp& no_op) {
+    if (no_op.end.empty()) return void(note(no_op.key));
+    Result<> scanned = shard.during.ScanKeys({std::string(no_op.key), std::string(no_op.end)}, note);
+    if (!scanned) noted = std::move(scanned);
+  });
+  VisitBatch(batch, kSkipStamps, [&note](const Entry& entry) { note(entry.key); });
+  return noted;
 }
 
 void Changes::Forget(const std::function<bool(const Shard&)>& is_done) {
@@ -216,15 +237,31 @@ Result<UnixMs> Changes::CatchUp(std::span<const Change> batch) {
   });
 }
 
-Result<std::vector<bool>> Changes::WrittenSince(std::span<const Change> batch) {
-  std::vector<bool> written;
+Result<std::vector<std::optional<LogIndex>>> Changes::UnwrittenUpTo(std::span<const Change> batch) {
+  std::vector<std::optional<LogIndex>> indexes;
   for (const auto& [first, end] : SplitByShard(batch)) {
-    const Result<Found> found =
-        shards_.at(batch[first].shard).after.Find(QueryOfKeys(batch.subspan(first, end - first)));
+    Shard& shard = shards_.at(batch[first].shard);
+    const Result<Found> found = shard.after.Find(QueryOfKeys(batch.subspan(first, end - first)));
     if (!found) return Fail(found.error());
-    written.insert(written.end(), found->decided.begin(), found->decided.end());
+    for (const bool written : found->decided)
+      indexes.push_back(written ? std::nullopt : std::optional(shard.last_writes));
   }
-  return written;
+  return indexes;
+}
+
+Result<Strings> Changes::KeysAhead(std::span<const Change> batch) {
+  Strings keys;
+  const auto has_room = [&keys] { return keys.size() < kMostKeysAhead && keys.bytes() < kMostBytesAhead; };
+  const auto add = [&](std::string_view key) {
+    keys.Add(key);
+    return has_room();
+  };
+  KeyRange range{batch.front().key};
+  for (auto each = shards_.find(batch.front().shard); each != shards_.end() && has_room(); ++each) {
+    if (Result<> scanned = each->second.during.ScanKeys(std::exchange(range, {}), add); !scanned)
+      return Fail(scanned.error());
+  }
+  return keys;
 }
 
 }  // namespace tercet::archive

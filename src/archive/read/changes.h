@@ -33,10 +33,14 @@ class Changes {
   // Then this gives all changes, in batches of a bounded size and in the order of their shards.
   Result<> ForEachBatch(const std::function<Result<>(std::span<const Change>)>& take);
 
-  // These two are for `take`, with its batch. The first reads the log to its present end, and returns the last second
-  // that all shards of the batch have begun. The second says which keys that log writes after the period.
+  // The rest are for `take`, with its batch.
+  // Reads the log to its present end, and returns the last second that all shards of the batch have begun.
   Result<UnixMs> CatchUp(std::span<const Change> batch);
-  Result<std::vector<bool>> WrittenSince(std::span<const Change> batch);
+  // For each key: the last record of writes that has been read, unless the log up to there has a write or a no-op of
+  // the key after the period.
+  Result<std::vector<std::optional<LogIndex>>> UnwrittenUpTo(std::span<const Change> batch);
+  // The keys of this batch and of those that follow, as many as one owner can surely track.
+  Result<Strings> KeysAhead(std::span<const Change> batch);
 
  private:
   enum class Stage : uint8_t { kBefore, kDuring, kAfter };
@@ -49,6 +53,7 @@ class Changes {
     ShardImage after;
     Stage stage = Stage::kBefore;
     bool changed = false;
+    LogIndex last_writes = 0;
   };
   // Where the value of a Change::before is. With neither, the key was absent.
   struct Origin {
@@ -60,7 +65,8 @@ class Changes {
       : place_(place), from_(from), until_(until), walk_(std::move(walk)) {}
 
   Result<> Advance(UnixMs goal = UINT64_MAX);
-  Result<> Apply(const Record& record, std::string_view entries);
+  Result<> Apply(const Record& record, std::string_view batch);
+  static Result<> NoteLater(Shard& shard, std::string_view batch);
   void Forget(const std::function<bool(const Shard&)>& is_done);
   Result<std::vector<Origin>> FindBefore(std::span<Change> changes);
   Result<> FetchBefore(std::span<Change> changes, std::span<const Origin> origins);

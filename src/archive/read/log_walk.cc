@@ -86,20 +86,26 @@ Result<std::vector<LogWalk::Sifted>> LogWalk::Sift(const std::vector<Piece>& pie
   for (const Record& stored : std::views::join(*sections)) {
     Record record = stored;
     record.ExpandInto(expanded);
-    std::string& entries = sifted.emplace_back(Sifted{stored}).entries;
-    if (!AppendSelected(entries, record.batch(), selection_, kSkipStamps)) return Fail(UnknownWrites());
+    std::string& batch = sifted.emplace_back(Sifted{stored}).batch;
+    std::string_view whole = record.batch();
+    if (!AppendSelected(batch, whole, selection_, kSkipStamps)) return Fail(UnknownWrites());
+    Buffer no_ops;
+    TakeStamps(whole, [&](const NoOp& no_op) {
+      if (!no_op.end.empty() || selection_.Has(no_op.key)) AppendNoOp(no_ops, no_op);
+    });
+    batch.insert(0, no_ops.view());
   }
   return sifted;
 }
 
 Result<> LogWalk::Give(const std::vector<Sifted>& records, const OnRecord& on_record) {
-  for (const auto& [record, entries] : records) {
+  for (const auto& [record, batch] : records) {
     Cursor& cursor = cursors_.at(record.shard());
     if (record.index() > cursor.timed_after) cursor.history.Note(record);
     if (cursor.history.forked()) return Fail(place_.Forked(record.shard()));
     if (record.index() <= cursor.given) continue;
     cursor.given = record.index();
-    if (Result<> taken = on_record(record, entries); !taken) return taken;
+    if (Result<> taken = on_record(record, batch); !taken) return taken;
   }
   return {};
 }

@@ -13,8 +13,8 @@ namespace tercet::archive {
 // It goes by the records' indexes, and so from one chain into the next. No record is passed over or given twice.
 class LogWalk {
  public:
-  // `entries` is the record's batch with only the selected keys.
-  using OnRecord = std::function<Result<>(const Record&, std::string_view entries)>;
+  // `batch` has the record's no-ops and entries that may name selected keys.
+  using OnRecord = std::function<Result<>(const Record&, std::string_view batch)>;
 
   // Objects before `any_chain_from` may also have chains that lead nowhere, so there only `chains` count.
   LogWalk(const Repository& place, Selection selection, std::set<uint64_t> chains, UnixMs any_chain_from)
@@ -41,7 +41,7 @@ class LogWalk {
   };
   struct Sifted {
     Record record;
-    std::string entries;
+    std::string batch;
   };
 
   bool Choose(const Piece& piece);

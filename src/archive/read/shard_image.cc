@@ -112,15 +112,19 @@ Result<std::shared_ptr<const Run>> ShardImage::Join() {
 }
 
 Result<> ShardImage::Walk(bool keys_only, const std::function<Result<>(Row&)>& take) {
+  return Walk(selection_.keys, keys_only, [&take](Row& row) { return take(row).map([] { return true; }); });
+}
+
+Result<> ShardImage::Walk(KeyRange range, bool keys_only, const std::function<Result<bool>(Row&)>& take) {
   if (Result<> flushed = Flush(); !flushed) return flushed;
-  Query query{.range = selection_.keys, .keys_only = keys_only, .step = StepSize{kStepBytes, true}};
+  Query query{.range = std::move(range), .keys_only = keys_only, .step = StepSize{kStepBytes, true}};
   for (;;) {
     auto found = Search({}, runs_, query, true, Io::kBlocking);
     if (!found) return Fail(found.error());
     std::optional<std::string> rest = found->cut_short ? found->rows.back().key + '\0' : TakeStop(found->rows);
     for (Row& row : found->rows) {
       if (!selection_.Has(row.key)) continue;
-      if (Result<> taken = take(row); !taken) return taken;
+      if (const Result<bool> more = take(row); !more || !*more) return more.map([](bool) {});
     }
     if (!rest) return {};
     query.range->start = std::move(*rest);
@@ -174,6 +178,10 @@ Result<> ShardImage::FillValues(std::span<Row> rows) const {
 }
 
 Result<> ShardImage::ScanAsStored(const RowSink& sink) { return Walk(false, sink); }
+
+Result<> ShardImage::ScanKeys(KeyRange range, const std::function<bool(std::string_view)>& take) {
+  return Walk(std::move(range), true, [&take](Row& row) { return take(row.key); });
+}
 
 Result<Found> ShardImage::Find(const Query& query) {
   return Flush().and_then([&] { return Search({}, runs_, query, true, Io::kBlocking); });

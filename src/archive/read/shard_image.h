@@ -21,8 +21,10 @@ class ShardImage {
   Result<> Apply(std::string_view batch);
   // Values that have expired by `now` count as deleted.
   Result<> Scan(UnixMs now, const RowSink& sink);
-  // These two give rows as they are stored, with every tombstone. The query is of keys.
+  // These three give rows as they are stored, with every tombstone. The query is of keys.
   Result<> ScanAsStored(const RowSink& sink);
+  // It ends once `take` returns false.
+  Result<> ScanKeys(KeyRange range, const std::function<bool(std::string_view key)>& take);
   Result<Found> Find(const Query& query);
   // All that it holds as one run, with its tombstones. Null if that is nothing.
   Result<std::shared_ptr<const Run>> Join();
@@ -31,6 +33,8 @@ class ShardImage {
 
  private:
   Result<> Flush();
+  // `take` returns whether to go on.
+  Result<> Walk(KeyRange range, bool keys_only, const std::function<Result<bool>(Row&)>& take);
   Result<> Walk(bool keys_only, const std::function<Result<>(Row&)>& take);
   Result<> FillValues(std::span<Row> rows) const;
   Result<> MergeNewest(size_t count);

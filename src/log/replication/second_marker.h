@@ -4,6 +4,8 @@
 #include <vector>
 
 #include "cluster/archive_order.h"
+#include "cluster/control_link.h"
+#include "cluster/features.h"
 #include "log/wal/second.h"
 #include "time/cluster_clock.h"
 
@@ -14,8 +16,9 @@ class SecondMarker {
  public:
   enum class Occasion : uint8_t { kWrites, kTick };
 
-  void Follow(const ArchiveOrder& order, const ClusterClock& clock) {
-    order_ = &order;
+  void Follow(ControlLink& control, const ClusterClock& clock) {
+    control_ = &control;
+    order_ = &control.archive().order();
     clock_ = &clock;
   }
   bool on() const { return order_ != nullptr && order_->on(); }
@@ -42,7 +45,7 @@ class SecondMarker {
       return std::nullopt;
     if (second == kUnknownSecond && occasion == Occasion::kTick) return std::nullopt;
     last = {epoch, era, second, last.live_until};
-    return MakeSecond({era, second}, shard, epoch, index);
+    return MakeSecond({era, second}, shard, epoch, index, features::kNoOps.In(control_->version()));
   }
 
  private:
@@ -66,6 +69,7 @@ class SecondMarker {
 
   const ArchiveOrder* order_ = nullptr;
   const ClusterClock* clock_ = nullptr;
+  const ControlLink* control_ = nullptr;
   std::vector<Mark> marks_;  // The last of each shard.
 };
 

@@ -18,10 +18,10 @@ inline constexpr UnixMs kUnknownSecond = 0;
 inline constexpr UnixMs kLeastSetBackMs = 5000;
 inline bool SetBack(UnixMs from, UnixMs to) { return to + kLeastSetBackMs <= from; }
 
-// Era zero is left out, as it was before there were eras.
-inline Record MakeSecond(RestorePoint point, ShardId shard, Epoch epoch, LogIndex index) {
+// Era zero is left out, as it was before there were eras, unless the owner logs no-ops.
+inline Record MakeSecond(RestorePoint point, ShardId shard, Epoch epoch, LogIndex index, bool logs_no_ops) {
   std::string body(RawBytes(point.second));
-  if (point.era != 0) body += RawBytes(point.era);
+  if (point.era != 0 || logs_no_ops) body += RawBytes(point.era);
   return Record::Finish(Record::Draft(body), shard, RecordKind::kSecond, epoch, index);
 }
 
@@ -32,7 +32,8 @@ inline std::optional<UnixMs> SecondOf(const Record& record) {
   return body.size() < sizeof(UnixMs) ? kUnknownSecond : LoadRaw<UnixMs>(body.data());
 }
 
-// Requires: it is a kSecond record.
+// Both require: it is a kSecond record.
+inline bool LogsNoOps(const Record& record) { return record.body().size() > sizeof(UnixMs); }
 inline ClockEra EraOf(const Record& record) {
   const Bytes body = record.body();
   return body.size() < sizeof(UnixMs) + sizeof(ClockEra) ? 0 : LoadRaw<ClockEra>(body.data() + sizeof(UnixMs));

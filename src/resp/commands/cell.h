@@ -19,6 +19,7 @@ struct Cell {
   std::string_view key;
   bool live = false;
   bool changed = false;
+  bool no_op = false;  // A write has found it as it wanted it.
   uint64_t size = 0;
   std::optional<uint64_t> version;
   Bytes value;                          // Only for a command that has Needs::kValue.
@@ -56,6 +57,13 @@ struct Cell {
     Amend(std::move(new_value));
   }
   void Delete() { *this = {.key = key, .changed = true, .version = version}; }
+  // Returns whether it was live.
+  bool DeleteIfLive() {
+    no_op |= !live;
+    if (!live) return false;
+    Delete();
+    return true;
+  }
   // These two require the value. Requires: the deadline does not overflow.
   void Expire(const Expiry& expiry, const TimeOfDay& now) {
     if (expiry.IsOver(now)) return Delete();
@@ -65,6 +73,7 @@ struct Cell {
   // Returns whether it had a deadline.
   bool Persist() {
     changed |= expires_at != 0;
+    no_op |= live;
     return std::exchange(expires_at, 0) != 0;
   }
 

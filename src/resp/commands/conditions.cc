@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "api/watches.h"
 #include "resp/commands/cell.h"
 #include "resp/commands/command_table.h"
 
@@ -18,12 +19,21 @@ bool IsUnequal(const Call& call, Watches& /*watches*/) { return !call.key().Equa
 bool IsAbsent(const Call& call, Watches& /*watches*/) { return !call.key().live; }
 bool IsPresent(const Call& call, Watches& /*watches*/) { return call.key().live; }
 bool IsOlder(const Call& call, Watches& /*watches*/) { return call.key().OlderThan(*ParseUnsigned(call.args[2])); }
+bool IsUnwritten(const Call& call, Watches& watches) {
+  return watches.quiet_keys().IsUnwrittenAfter(call.args[1], *ParseUnsigned(call.args[2]));
+}
 
 // An ordinary mistake would become the step's reply, and the transaction would run without its condition.
 Parse<Plan> PlanIfNewer(Args args) {
   const std::optional<uint64_t> version = ParseUnsigned(args[2]);
   if (!version) return Unsupported("ERR the version after IFNEWER is not an unsigned 64-bit integer");
   return Plan{.needs = Needs::kState, .newer = version};
+}
+
+// It reads nothing, but only a step that may read is decided at its place in the log.
+Parse<Plan> PlanUnwritten(Args args) {
+  if (!ParseUnsigned(args[2])) return Unsupported("ERR the index after UNWRITTEN is not an unsigned 64-bit integer");
+  return Plan{.needs = Needs::kState, .newer = UINT64_MAX};
 }
 
 // clang-format off
@@ -38,6 +48,9 @@ constexpr auto kConditionRows = std::to_array<Command>({
      .needs = Needs::kState, .only_deletes = true, .guard = IsAbsent},
     {.name = "tercet.xx", .arity = 2, .group = Group::kRead, .verb = Verb::kCondition, .keys = Keys::kFirst,
      .needs = Needs::kState, .only_deletes = true, .guard = IsPresent},
+    // Only for `tercet rollback`. See api/quiet_keys.h.
+    {.name = "tercet.unwritten", .arity = 3, .group = Group::kWrite, .verb = Verb::kCondition, .keys = Keys::kFirst,
+     .only_deletes = true, .plan = PlanUnwritten, .guard = IsUnwritten},
 });
 // clang-format on
 

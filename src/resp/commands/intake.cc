@@ -196,6 +196,7 @@ void Intake::Exec(Multi& multi, Args conditions) {
     if (!guard) return SendError(Discarded(guard.error().reply));
     if (++multi.keys > kMaxKeys) return SendError(Discarded(kTooManyKeys));
     multi.AddSlot(SlotOf(guard->key()));
+    multi.writes |= guard->command->group == Group::kWrite;
     if (const auto error = Enqueue(*guard->command, guard->args())) return SendError(*error);
   }
   if (multi.crosses_slots) return SendError(kCrossSlot);

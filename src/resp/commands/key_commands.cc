@@ -10,12 +10,7 @@ namespace {
 
 void Del(const Call& call, Reply& reply) {
   int64_t found = 0;
-  for (size_t i = 1; i < call.args.size(); ++i) {
-    if (Cell& cell = call.key(i); cell.live) {
-      cell.Delete();
-      ++found;
-    }
-  }
+  for (size_t i = 1; i < call.args.size(); ++i) found += call.key(i).DeleteIfLive() ? 1 : 0;
   reply.Integer(found);
 }
 

@@ -36,8 +36,11 @@ class RangeDeletion final : public Job {
       Refuse("ERR the range has more than 65536 keys, so none was deleted; set a LIMIT, and repeat the command");
       return Outcome::kDone;
     }
-    changes.reserve(rows.size());
+    changes.reserve(rows.size() + 1);
     for (const Row& row : rows) changes.push_back({.key = row.key, .version = row.version});
+    // It also wants the keys between those absent, as far as it has come.
+    const std::string_view end = rows.size() == limit_ ? rows.back().key : range_.end;
+    if (range_.start < end) changes.push_back({.key = range_.start, .value = end, .no_op = true});
     reply.Integer(std::ssize(rows));
     return Outcome::kDone;
   }

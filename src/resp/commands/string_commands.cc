@@ -27,7 +27,7 @@ void GetSet(const Call& call, Reply& reply) {
 void GetDel(const Call& call, Reply& reply) {
   Cell& cell = call.key();
   cell.Get(reply);
-  if (cell.live) cell.Delete();
+  cell.DeleteIfLive();
 }
 
 Parse<Plan> PlanMsetNx(Args args) {

@@ -102,7 +102,8 @@ void Transaction::Load(std::span<const Row> rows) {
   TERCET_CHECK(!reads_ || rows.size() == cells_.size());
   for (size_t i = 0; i < rows.size(); ++i) {
     const Row& row = rows[i];
-    cells_[i] = {cells_[i].key, row.live, false, row.size, row.version, row.value, row.live ? row.expires_at : 0};
+    cells_[i] = {cells_[i].key, row.live,    false,     false,
+                 row.size,      row.version, row.value, row.live ? row.expires_at : 0};
   }
 }
 
@@ -142,6 +143,7 @@ Parse<std::vector<Mutation>> Transaction::Run(std::span<const Row> rows, Reply& 
   for (Cell& cell : cells_) {
     if (!cell.changed) {
       cell.value = {};
+      if (cell.no_op) changes.push_back({.key = cell.key, .no_op = true});
     } else if (cell.live) {
       written += cell.value.size();
       changes.push_back({cell.key, cell.value.view(), cell.version, 0, cell.expires_at});

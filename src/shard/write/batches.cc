@@ -25,6 +25,13 @@ void Batches::Stamp(const ShardTime& time) {
   }
 }
 
+void Batches::AddNoOps(std::string_view no_ops) {
+  no_ops_ += no_ops;
+  context_.budget.Take(no_ops.size());
+  if (QuietKeys& quiet = context_.outcomes.listener().watches().quiet_keys(); !quiet.empty())
+    TakeStamps(no_ops, [&quiet](const NoOp& no_op) { quiet.OnWritten(no_op); });
+}
+
 Batch* Batches::Unflushed() const {
   Batch* open = context_.open.Find(shard_);
   return open != nullptr && (!open->tickets.empty() || !open->open_entries().empty() || stamp_ != ShardTime())
@@ -34,7 +41,7 @@ Batch* Batches::Unflushed() const {
 
 uint64_t Batches::uncommitted_bytes() const {
   const Batch* open = context_.open.Find(shard_);
-  return logged_bytes_ + (open != nullptr ? open->open_entries().size() : 0);
+  return logged_bytes_ + no_ops_.size() + (open != nullptr ? open->open_entries().size() : 0);
 }
 
 void Batches::Flush() {
@@ -47,11 +54,13 @@ void Batches::Flush() {
     stamp = EncodeStamps(std::exchange(stamp_, {}));
     context_.node.runtime.Count("time.stamps");
   }
+  const auto no_op_bytes = static_cast<uint32_t>(no_ops_.size());
+  if (no_op_bytes != 0) stamp += std::exchange(no_ops_, {});
   const std::string_view whole = open->Stamped(stamp);
   const uint32_t keys = open->index.size();
   // Large values are compressed already, so a batch that is mostly theirs is left alone.
-  const bool pack =
-      whole.size() >= kLeastPackedBytes && whole.size() < keys * context_.node.settings.large_value_bytes / 2;
+  const bool pack = whole.size() >= kLeastPackedBytes &&
+                    whole.size() - no_op_bytes <= keys * context_.node.settings.large_value_bytes / 2;
   // Deletions pass a full disk, but their replies may be as large as the values.
   const size_t room = context_.node.out_of_room() ? 0 : kMostRecordBytes - std::min(kMostRecordBytes, whole.size());
   const std::string_view receipts =
@@ -66,8 +75,9 @@ void Batches::Flush() {
                   .opened = context_.group_commit.began(),
                   .timed_from = context_.group_commit.timed_from(),
                   .timed = std::exchange(timed_, false),
-                  .dated = std::exchange(context_.open.line(shard_).dated, false)};
-  logged_bytes_ += open->logged.entries.size();
+                  .dated = std::exchange(context_.open.line(shard_).dated, false),
+                  .no_op_bytes = no_op_bytes};
+  logged_bytes_ += open->logged.charged_bytes();
   in_log_.push_back(context_.open.Take(shard_, record.packed()));
   context_.group_commit.OnAppended();
 }
@@ -107,10 +117,10 @@ void Batches::Doubt(const Batch& batch, uint64_t number) {
 }
 
 void Batches::Settle(const Batch& batch) {
-  TERCET_CHECK(settled_ < flushed_ && batch.logged.entries.size() <= logged_bytes_);
+  TERCET_CHECK(settled_ < flushed_ && batch.logged.charged_bytes() <= logged_bytes_);
   ++settled_;
-  logged_bytes_ -= batch.logged.entries.size();
-  context_.budget.Settle(batch.logged.entries.size());
+  logged_bytes_ -= batch.logged.charged_bytes();
+  context_.budget.Settle(batch.logged.charged_bytes());
   context_.group_commit.OnSettled();
 }
 

@@ -23,6 +23,9 @@ class Batches {
 
   // Has the open batch, or one of its own, raise the shard's logged times. Requires: the log is serving.
   void Stamp(const ShardTime& time);
+  // Adds encoded no-ops to the open batch, and charges them. Their write must enter it next.
+  void AddNoOps(std::string_view no_ops);
+  size_t no_op_bytes() const { return no_ops_.size(); }
   const ShardTime& stamped() const { return stamped_; }       // The highest so far in this epoch.
   void ForgetTimeOfDay() { stamped_ = {stamped_.measured}; }  // For Restoration::set_back_at.
   // Brings the oldest batch in the log towards the processor, one pointer further with each step from 0.
@@ -87,7 +90,8 @@ class Batches {
   bool timed_ = false;    // The open batch.
   bool awaited_ = false;  // `waiting_` may hold something.
   bool asking_ = false;
-  ShardTime stamp_;  // Of the open batch.
+  ShardTime stamp_;  // These two are of the open batch.
+  std::string no_ops_;
   // Batches are numbered from 1. The open one is `flushed_` + 1.
   uint64_t flushed_ = 0;
   uint64_t settled_ = 0;

@@ -14,11 +14,26 @@ constexpr size_t kAlwaysKeptBytes = 4 * kKiB;
 constexpr size_t kAlwaysKeptBatches = 16;
 constexpr size_t kAlwaysKeptWrites = 64;
 
+[[gnu::noinline]] void TellWatches(Watches& watches, std::string_view entries, std::span<const Place> places) {
+  QuietKeys& quiet = watches.quiet_keys();
+  for (const Place& place : places) {
+    watches.OnWritten(place.hash);
+    if (!quiet.empty() && quiet.MayHave(place.hash)) quiet.OnWritten({FirstEntry(entries.substr(place.offset)).key});
+  }
+}
+
 }  // namespace
 
 std::string_view Batch::Stamped(std::string_view stamps) {
   if (bytes_.empty()) return stamps;
-  TERCET_CHECK(stamps.size() <= kMostStampBytes);
+  if (stamps.size() > kMostStampBytes) [[unlikely]] {
+    Buffer whole;
+    whole.Room(stamps.size() + open_entries().size());
+    whole.Append(stamps);
+    whole.Append(open_entries());
+    bytes_ = std::move(whole);
+    return bytes_.view();
+  }
   const size_t start = kMostStampBytes - stamps.size();
   stamps.copy(bytes_.data() + start, stamps.size());
   return bytes_.view().substr(start);
@@ -98,9 +113,8 @@ void OpenBatches::Enter(ShardId shard, Ticket ticket, std::string_view entries, 
   }
   const auto start = static_cast<uint32_t>(bytes.size() - Batch::kMostStampBytes);
   for (const Place& place : places) batch.index.Add({place.hash, start + place.offset});
-  if (Watches& watches = outcomes_.listener().watches(); !watches.empty()) [[unlikely]] {
-    for (const Place& place : places) watches.OnWritten(place.hash);
-  }
+  if (Watches& watches = outcomes_.listener().watches(); !watches.empty() || !watches.quiet_keys().empty()) [[unlikely]]
+    TellWatches(watches, entries, places);
   bytes.Append(entries);
   budget_.Take(entries.size());
   if (bytes.size() >= kFullBytes) on_full_(shard);

@@ -23,7 +23,7 @@ class Batch {
  public:
   // Requires: it is open.
   std::string_view open_entries() const { return bytes_.view().substr(std::min(bytes_.size(), kMostStampBytes)); }
-  // Puts the stamps before the entries, and returns both.
+  // Puts the stamps and no-ops before the entries, and returns all. It is then no longer open.
   std::string_view Stamped(std::string_view stamps);
   // Brings the start of what it points to towards the processor.
   void PrefetchContent() const {
@@ -43,6 +43,9 @@ class Batch {
     // It may hold a deletion, whose version is kept for its full time only if it is acknowledged within the usual time.
     bool timed = false;
     bool dated = false;  // As in ShardLine.
+    uint32_t no_op_bytes = 0;
+
+    size_t charged_bytes() const { return entries.size() + no_op_bytes; }
   };
 
   Logged logged;  // An open batch is only touched from its end on.

@@ -6,6 +6,7 @@
 
 #include "base/hash.h"
 #include "base/slot.h"
+#include "cluster/features.h"
 #include "store/paging.h"
 #include "store/room.h"
 #include "store/run.h"
@@ -25,6 +26,7 @@ constexpr size_t kMostSpareBatchBytes = 4 * kKiB;
 constexpr uint64_t kMostPeekedBytes = 1 * kMiB;
 // A receipt may hold the values that its write has read, so these end their record.
 constexpr uint64_t kLargeReplyBytes = 32 * kKiB;
+constexpr size_t kFullNoOpBytes = 128 * kKiB;  // So many end their record too.
 // The lookup of a range asks for so many more keys than are needed, in case some are deleted meanwhile.
 constexpr uint64_t kSpareRangeKeys = 16;
 // Its first try asks for no more than this. Longer ones take megabytes each, so a node runs few at once.
@@ -319,6 +321,8 @@ Result<> WriteQueue::DecideAndAppend(PendingWrite& write, const WriteDeadlines::
   if (!write.reads_range()) deadlines_.Age(rows_);
   if (write.change) {
     const Instant began = context_.node.runtime.Now();
+    const Leader& leader = *log_.serving();
+    context_.outcomes.listener().watches().quiet_keys().SetPlace(leader.epoch().nonce, leader.last());
     std::vector<Mutation> mutations = write.change->decide(rows_);
     // It has no earlier time to fall back on, if another stall has come since `start` was read.
     if (write.change->lacks_time && !TimeOfDayAt(context_.node).known()) return Fail(TimeUnknown());
@@ -329,7 +333,12 @@ Result<> WriteQueue::DecideAndAppend(PendingWrite& write, const WriteDeadlines::
       resting_slot_ = write.slot;
       rests_until_ = began + took + std::min(took, kLongestRest);
     }
+    for (const Mutation& mutation : mutations) {
+      if (mutation.no_op && features::kNoOps.In(context_.node.control.version()))
+        AppendNoOp(write.batch, {mutation.key, mutation.value.value_or("")});
+    }
     for (Mutation& mutation : mutations) {
+      if (mutation.no_op) continue;
       if (const auto refusal = deadlines_.RefusalOf(write, mutation.expires_at, start)) return Fail(*refusal);
       if (!mutation.value && mutation.version) {
         mutation.forget_at = clock_.NewDeadline();
@@ -349,12 +358,15 @@ Result<> WriteQueue::DecideAndAppend(PendingWrite& write, const WriteDeadlines::
   } else if (Result<> dated = deadlines_.Date(write, start); !dated) {
     return dated;
   }
-  if (!write.batch.empty()) deadlines_.NoteRead(rows_);
+  std::string_view entries = write.batch.view();
+  TakeStamps(entries);
+  if (entries.size() < write.batch.size()) batches_.AddNoOps({write.batch.data(), entries.data()});
+  if (!entries.empty()) deadlines_.NoteRead(rows_);
   rows_.clear();
-  context_.tops.versions().Note(write.batch.view());
-  context_.open.line(shard_).dated |= write.counts_from_now() && !write.batch.empty();
-  context_.open.Enter(shard_, write.ticket, write.batch.view());
-  if (row_bytes_ >= kLargeReplyBytes) batches_.Flush();
+  context_.tops.versions().Note(entries);
+  context_.open.line(shard_).dated |= write.counts_from_now() && !entries.empty();
+  context_.open.Enter(shard_, write.ticket, entries);
+  if (row_bytes_ >= kLargeReplyBytes || batches_.no_op_bytes() >= kFullNoOpBytes) batches_.Flush();
   return {};
 }
 

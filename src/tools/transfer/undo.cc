@@ -10,7 +10,7 @@ namespace {
 
 using TokenType = wire::Token::Type;
 
-// So many keys are read and then written together. It bounds the time between the two.
+// So many keys are read and then written together.
 constexpr size_t kKeysAtOnce = 8192;
 
 // The row that a read gives at `now`.
@@ -19,11 +19,11 @@ Row AsOf(const Row& row, UnixMs now) {
   return gone ? Row{.key = row.key, .version = row.version} : row;
 }
 
-// It applies nothing if the key has got a version above `version`. Any version is above none.
-std::string ExecUnlessNewer(std::string_view key, std::optional<uint64_t> version) {
-  if (version == UINT64_MAX) return Encoded({"EXEC"});
-  return Encoded({"EXEC", "IFNEWER", key, std::to_string(version ? *version + 1 : 0)});
+std::string ExecIfUnwritten(std::string_view key, LogIndex after) {
+  return Encoded({"EXEC", "UNWRITTEN", key, std::to_string(after)});
 }
+
+Result<> IgnoreReply(wire::Reply /*reply*/) { return {}; }
 
 }  // namespace
 
@@ -47,10 +47,21 @@ struct Undoer::Errand {
 // With this name, a gateway asks for longer whether a write has run.
 Undoer::Undoer(Client& cluster, bool dry_run, RowSink on_left)
     : cluster_(cluster), dry_run_(dry_run), on_left_(std::move(on_left)) {
-  cluster_.Send(Encoded({"CLIENT", "SETNAME", kTransferClientName}), [](wire::Reply) { return Result<>(); });
+  cluster_.Send(Encoded({"CLIENT", "SETNAME", kTransferClientName}), IgnoreReply);
 }
 
-Result<> Undoer::Undo(std::span<const Mistake> batch, const WrittenSince& written_since) {
+// A key that is missed here only costs its write another try.
+Result<> Undoer::Track(const Strings& keys) {
+  Result<> answered;
+  for (size_t i = 0; i < keys.size() && answered && !dry_run_; ++i) {
+    cluster_.Send(Encoded({"MULTI"}), IgnoreReply);
+    cluster_.Send(ExecIfUnwritten(keys[i], 0), IgnoreReply);
+    if (i % kKeysAtOnce == 0) answered = cluster_.Await(2 * kKeysAtOnce);
+  }
+  return cluster_.Await().map([this] { tracked_at_ = dry_run_ ? 0 : TimeOfDayNow(); });
+}
+
+Result<> Undoer::Undo(std::span<const Mistake> batch, const ReadLog& read_log) {
   std::vector<Errand> errands;
   const UnixMs begun = TimeOfDayNow();
   for (size_t i = 0; i < batch.size(); ++i) {
@@ -58,9 +69,9 @@ Result<> Undoer::Undo(std::span<const Mistake> batch, const WrittenSince& writte
     const Row after = AsOf(batch[i].after, begun);
     if (before.value != after.value || before.expires_at != after.expires_at) errands.push_back({&batch[i], i});
   }
-  while (!errands.empty()) {
-    const Result<std::vector<bool>> written = written_since();
-    if (!written) return Fail(written.error());
+  for (UnixMs past = tracked_at_, settled_at = begun; !errands.empty(); past = TimeOfDayNow()) {
+    const auto indexes = read_log(past);
+    if (!indexes) return Fail(indexes.error());
     Result<> answered;
     for (size_t first = 0; first < errands.size() && answered && !error_; first += kKeysAtOnce) {
       const auto some = std::span(errands).subspan(first, std::min(kKeysAtOnce, errands.size() - first));
@@ -68,14 +79,18 @@ Result<> Undoer::Undo(std::span<const Mistake> batch, const WrittenSince& writte
       // The writes go out with the next keys' reads.
       answered = cluster_.Await().map([&] {
         const UnixMs now = TimeOfDayNow();
-        for (Errand& errand : some) Decide(errand, (*written)[errand.number], now);
+        for (Errand& errand : some) Decide(errand, (*indexes)[errand.number], now);
       });
     }
     answered = cluster_.Await();
+    const size_t open = errands.size();
     const Result<> counted = CountSettled(errands);
     if (!answered || !counted) return answered ? counted : answered;
-    if (!error_) break;
-    if (Result<> again = cluster_.SitOut(*std::exchange(error_, {})); !again) return again;
+    if (errands.size() < open || error_) settled_at = TimeOfDayNow();
+    if (TimeOfDayNow() > settled_at + kTransferPatience / 1ms)
+      return Fail(Code::kUnavailable,
+                  "the owners could not track these keys for a minute; run fewer rollbacks at once");
+    if (Result<> again = error_ ? cluster_.SitOut(*std::exchange(error_, {})) : Result<>(); !again) return again;
   }
   return {};
 }
@@ -98,7 +113,7 @@ void Undoer::Read(Errand& errand) {
   ask("GETVERSION", [](Errand& read, const wire::Token& text) { read.version = ParseDecimal<uint64_t>(text.text); });
 }
 
-void Undoer::Decide(Errand& errand, bool written_since, UnixMs now) {
+void Undoer::Decide(Errand& errand, std::optional<LogIndex> unwritten_up_to, UnixMs now) {
   if (errand.refused) return;
   // The cluster's time decides what has expired, and this machine's clock may be ahead of it.
   const Row after = errand.live ? errand.mistake->after : AsOf(errand.mistake->after, now);
@@ -106,16 +121,16 @@ void Undoer::Decide(Errand& errand, bool written_since, UnixMs now) {
   const bool same_version = errand.version == after.version || (!errand.live && !errand.version);
   if (errand.Shows(AsOf(errand.mistake->before, now), errand.has_value_before)) {
     errand.state = State::kBackAlready;
-  } else if (written_since || !same_version || !errand.Shows(after, errand.has_value_after)) {
+  } else if (!unwritten_up_to || !same_version || !errand.Shows(after, errand.has_value_after)) {
     errand.state = State::kLeft;
   } else if (dry_run_) {
     errand.state = State::kPutBack;
   } else {
-    Write(errand, now);
+    Write(errand, *unwritten_up_to, now);
   }
 }
 
-void Undoer::Write(Errand& errand, UnixMs now) {
+void Undoer::Write(Errand& errand, LogIndex unwritten_up_to, UnixMs now) {
   const Row before = AsOf(errand.mistake->before, now);
   const std::string deadline = std::to_string(before.expires_at);
   std::vector<std::string_view> words{before.value ? "SET" : "DELIFEQ", before.key};
@@ -131,22 +146,16 @@ void Undoer::Write(Errand& errand, UnixMs now) {
   };
   cluster_.Send(Encoded({"MULTI"}), queued);
   cluster_.Send(encoded, queued);
-  cluster_.Send(ExecUnlessNewer(before.key, errand.version), [this, &errand](wire::Reply reply) {
+  cluster_.Send(ExecIfUnwritten(before.key, unwritten_up_to), [this, &errand](wire::Reply reply) {
     if (reply[0].type == TokenType::kArray) reply = reply.subspan(1);
-    if (!Refused(errand, reply))
-      errand.state = reply[0].IsStatus("OK") || reply[0].IsInteger(1) ? State::kPutBack : State::kLeft;
+    if (!Refused(errand, reply) && (reply[0].IsStatus("OK") || reply[0].IsInteger(1))) errand.state = State::kPutBack;
     return Result<>();
   });
 }
 
 bool Undoer::Refused(Errand& errand, wire::Reply reply) {
   if (reply[0].type != TokenType::kError) return false;
-  if (!error_) {
-    error_ = reply[0].text;
-    // The error of a queued command would have come first, so a node has refused the condition.
-    if (error_->ends_with("previous errors."))
-      *error_ += " Upgrade every write node to release 0.6.0, and run it again";
-  }
+  if (!error_) error_ = reply[0].text;
   errand.refused = true;
   return true;
 }

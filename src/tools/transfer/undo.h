@@ -3,6 +3,8 @@
 #include <span>
 #include <vector>
 
+#include "base/ids.h"
+#include "base/strings.h"
 #include "tools/transfer/client.h"
 #include "tools/transfer/row.h"
 
@@ -14,21 +16,22 @@ struct Mistake {
   Row after;
 };
 
-// Puts keys back as they were before a mistake, unless they have been written since. Three tests tell that, and each
-// covers the time that the one before it can't see:
-//  1. The archive's log shows every write, even of the same bytes, but ends a few seconds ago.
-//  2. A read shows another value, version or expiry, up to a moment ago.
-//  3. The write itself has the conditions that the value is still the same, and the version no higher.
-// A write that an outage refuses or leaves in doubt goes through all three again. Each keeps the key's version.
+// Puts keys back as they were before a mistake, unless they have been written since. The archive's log shows every
+// write up to some index, even of the same bytes. A key goes back on condition that it is unwritten after that index,
+// which its owner knows only if it was asked about the key before that index. So no clock decides anything.
+// A write that fails its condition, or that an outage refuses or leaves in doubt, is judged anew. Each keeps the key's
+// version.
 class Undoer {
  public:
-  // Makes the first test, for each mistake of the batch.
-  using WrittenSince = std::function<Result<std::vector<bool>>()>;
+  // Reads the log past a time of day. Gives that index for each mistake of the batch, unless its key was written.
+  using ReadLog = std::function<Result<std::vector<std::optional<LogIndex>>>(UnixMs past)>;
 
   // `on_left` gets the `before` of each key that is left.
   Undoer(Client& cluster, bool dry_run, RowSink on_left);
 
-  Result<> Undo(std::span<const Mistake> batch, const WrittenSince& written_since);
+  // Asks the owners about these keys, so that the batches that have them need only one wait for the archive.
+  Result<> Track(const Strings& keys);
+  Result<> Undo(std::span<const Mistake> batch, const ReadLog& read_log);
 
   uint64_t put_back() const { return put_back_; }
   uint64_t left() const { return left_; }
@@ -39,8 +42,8 @@ class Undoer {
   struct Errand;
 
   void Read(Errand& errand);
-  void Decide(Errand& errand, bool written_since, UnixMs now);
-  void Write(Errand& errand, UnixMs now);
+  void Decide(Errand& errand, std::optional<LogIndex> unwritten_up_to, UnixMs now);
+  void Write(Errand& errand, LogIndex unwritten_up_to, UnixMs now);
   bool Refused(Errand& errand, wire::Reply reply);
   Result<> CountSettled(std::vector<Errand>& errands);
 
@@ -48,6 +51,7 @@ class Undoer {
   const bool dry_run_;
   const RowSink on_left_;
   std::optional<std::string> error_;  // The first of this round.
+  UnixMs tracked_at_ = 0;
   uint64_t put_back_ = 0;
   uint64_t left_ = 0;
   uint64_t back_already_ = 0;

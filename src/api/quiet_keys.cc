@@ -1,0 +1,63 @@
+#include "api/quiet_keys.h"
+
+#include "base/hash.h"
+
+namespace tercet {
+namespace {
+
+size_t TrackedBytesOf(std::string_view key) { return key.size() + 160; }
+
+}  // namespace
+
+bool QuietKeys::IsUnwrittenAfter(std::string_view key, LogIndex index) {
+  const auto found = by_key_.find(key);
+  if (found == by_key_.end()) {
+    Track(key);
+    return false;
+  }
+  by_age_.splice(by_age_.end(), by_age_, found->second);
+  Quiet& quiet = *found->second;
+  quiet.asked = now_;
+  if (quiet.since.epoch_nonce != place_.epoch_nonce) quiet.since = place_;
+  return quiet.since.last < index && index <= place_.last;
+}
+
+void QuietKeys::Track(std::string_view key) {
+  while (bytes_ + TrackedBytesOf(key) > kMostBytes) {
+    if (!EraseOldest(kShortest)) return;
+  }
+  groups_.resize(kGroups);
+  uint8_t& count = groups_[Checksum(key) % kGroups];
+  if (count == UINT8_MAX) return;
+  ++count;
+  bytes_ += TrackedBytesOf(key);
+  const auto quiet = by_age_.insert(by_age_.end(), {std::string(key), place_, now_});
+  by_key_.emplace(quiet->key, quiet);
+}
+
+void QuietKeys::OnWritten(const NoOp& keys) {
+  for (auto next = by_key_.lower_bound(keys.key); next != by_key_.end() && keys.Names(next->first);) next = Erase(next);
+}
+
+void QuietKeys::Tick(Instant now) {
+  now_ = now;
+  while (EraseOldest(kLongest)) continue;
+  if (empty()) groups_ = std::vector<uint8_t>();
+}
+
+QuietKeys::ByKey::iterator QuietKeys::Erase(ByKey::iterator entry) {
+  const auto quiet = entry->second;
+  --groups_[Checksum(quiet->key) % kGroups];
+  bytes_ -= TrackedBytesOf(quiet->key);
+  const auto next = by_key_.erase(entry);
+  by_age_.erase(quiet);
+  return next;
+}
+
+bool QuietKeys::EraseOldest(Duration age) {
+  if (empty() || now_ - by_age_.front().asked < age) return false;
+  Erase(by_key_.find(by_age_.front().key));
+  return true;
+}
+
+}  // namespace tercet
