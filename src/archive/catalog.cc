@@ -7,6 +7,7 @@
 #include <set>
 #include <tuple>
 
+#include "archive/history.h"
 #include "base/calendar.h"
 #include "log/wal/second.h"
 
@@ -96,7 +97,10 @@ Result<Catalog> Catalog::Read(const Repository& place) {
   for (const std::vector<Error>& some : problems) std::ranges::copy(some, std::back_inserter(catalog.problems_));
   catalog.NoteEndsOfSucceededChains();
   if (const Result<> found = catalog.FindOpenEnds(place); !found) return Fail(found.error());
-  for (ShardId shard = 0; shard < count; ++shard) catalog.NoteMissingBases(place, shard);
+  for (ShardId shard = 0; shard < count; ++shard) {
+    catalog.NoteMissingBases(place, shard);
+    catalog.DropForkedSeconds(place, shard);
+  }
   catalog.FindOfferedSeconds();
   return catalog;
 }
@@ -165,6 +169,7 @@ Result<> Catalog::FindOpenEnds(const Repository& place) {
     for (const auto& [chain, piece] : *ends) {
       Extend(chain, {piece.section.end.second, piece.section.end.index});
       NoteFurthest(piece.section);
+      last_found_.emplace(chain, piece.section.end);
     }
     for (const BaseInfo& base : open) {
       if (which != Which::kLast || !is_open(base) || place.Lacks(base.Path())) continue;
@@ -190,6 +195,24 @@ void Catalog::NoteMissingBases(const Repository& place, ShardId shard) {
   for (const std::string& path : missing_bases_[shard]) {
     if (ArchivedByBase(path) > reached) problems_.push_back(place.Missing(path));
   }
+}
+
+void Catalog::DropForkedSeconds(const Repository& place, ShardId shard) {
+  std::vector<ChainPoint> points;
+  for (const Which which : {Which::kFirst, Which::kLast}) {
+    for (const BaseInfo& base : OneOfEachChain(bases_[shard], which)) {
+      points.push_back({base.chain, PositionOf(base)});
+      if (const auto end = last_found_.find(base.chain.id); which == Which::kLast && end != last_found_.end())
+        points.push_back({base.chain, end->second});
+    }
+  }
+  const std::optional<UnixMs> shared = FindFork(points);
+  if (!shared) return;
+  if (!forked_) {
+    forked_ = shard;
+    problems_.insert(problems_.begin(), place.Forked(shard));
+  }
+  for (const BaseInfo& base : bases_[shard]) ends_[base.chain.id].second = std::min(LastOf(base), *shared);
 }
 
 void Catalog::FindOfferedSeconds() {

@@ -21,8 +21,10 @@ class Catalog {
   // Oldest first.
   const std::vector<BaseInfo>& bases(ShardId shard) const { return bases_[shard]; }
   // What puts the latest second in doubt: the objects that could not be read, the shards that lack the base of their
-  // last chain, and the bases that the log does not reach.
+  // last chain, the bases that the log does not reach, and chains of two histories.
   const std::vector<Error>& problems() const { return problems_; }
+  // The first shard whose chains are of two histories. Such a shard has no second from where they parted.
+  std::optional<ShardId> forked() const { return forked_; }
   const std::vector<std::string>& missing_bases(ShardId shard) const { return missing_bases_[shard]; }
   size_t shard_count() const { return bases_.size(); }
   // The last second of the base's chain, whatever later eras have revoked, and its last record.
@@ -68,6 +70,7 @@ class Catalog {
   // Those of the others. If the log does not reach a chain's last base, earlier ones may still be of use.
   Result<> FindOpenEnds(const Repository& place);
   void NoteMissingBases(const Repository& place, ShardId shard);
+  void DropForkedSeconds(const Repository& place, ShardId shard);
   void FindOfferedSeconds();
   // Within an era the time still falls by a few seconds, or by any amount if the cluster lacked features::kEras. These
   // three infer such a fall from the seconds alone.
@@ -78,6 +81,8 @@ class Catalog {
   std::vector<std::vector<BaseInfo>> bases_;
   std::vector<std::vector<std::string>> missing_bases_;
   std::map<uint64_t, End> ends_;
+  std::map<uint64_t, Position> last_found_;  // Of the chains whose end was read from the log.
+  std::optional<ShardId> forked_;
   std::vector<Section> furthest_;
   std::vector<EraSpan> offered_;
   std::vector<Error> problems_;

@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "log/wal/lineage.h"
+#include "log/wal/second.h"
 
 namespace tercet::archive {
 namespace {
@@ -14,7 +15,28 @@ bool OutOfOrder(const Position& earlier, const Position& later) {
   return earlier.second > later.second || (later.epoch != Epoch{} && earlier.epoch > later.epoch);
 }
 
+// The clocks can be set back between a chain and its successor, but not between two that succeed the same one.
+bool OutOfOrder(const ChainPoint& earlier, const ChainPoint& later) {
+  const auto& [one, at] = earlier;
+  const auto& [other, then] = later;
+  if (one.id == other.id || at.index > then.index || then.epoch == Epoch{} || at.epoch == then.epoch) return false;
+  return (one.salvaged == other.salvaged && at.epoch > then.epoch) ||
+         (one.previous == other.previous && one.era == other.era && SetBack(at.second, then.second));
+}
+
 }  // namespace
+
+std::optional<UnixMs> FindFork(std::span<const ChainPoint> points) {
+  std::optional<UnixMs> shared;
+  for (const ChainPoint& earlier : points) {
+    for (const ChainPoint& later : points) {
+      if (!OutOfOrder(earlier, later)) continue;
+      const UnixMs last = std::max(earlier.chain.previous_last, later.chain.previous_last);
+      shared = std::min(shared.value_or(last), last);
+    }
+  }
+  return shared;
+}
 
 std::optional<Manifest> ManifestIn(const Record& record) {
   if (record.kind() != RecordKind::kInstall) return std::nullopt;

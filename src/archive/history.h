@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "archive/format.h"
@@ -34,5 +35,20 @@ class History {
   std::vector<Stretch> stretches_;
   bool forked_ = false;
 };
+
+// A point of a shard's log, and the chain that has it.
+struct ChainPoint {
+  Chain chain;
+  Position position;
+};
+
+// History for several chains of one shard, between which there may be a salvage or a step back of the clocks. If they
+// can't be of one log, gives the last second before they parted.
+std::optional<UnixMs> FindFork(std::span<const ChainPoint> points);
+
+// Where the log stood when the base was written.
+inline Position PositionOf(const BaseInfo& base) {
+  return {.index = base.archived, .second = base.from - kSecondMs, .epoch = base.epoch};
+}
 
 }  // namespace tercet::archive

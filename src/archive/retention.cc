@@ -5,7 +5,6 @@
 #include <mutex>
 #include <set>
 
-#include "archive/catalog.h"
 #include "archive/last_state.h"
 
 namespace tercet::archive {
@@ -282,14 +281,12 @@ size_t ExpiredBases(std::span<const BaseInfo> bases, uint64_t keep_for_ms) {
   return oldest;
 }
 
-Result<> Sweep(const Repository& place, uint64_t keep_for_ms, UnixMs now) {
-  const Result<Catalog> catalog = Catalog::Read(place);
-  if (!catalog) return Fail(catalog.error());
+Result<> Sweep(const Repository& place, const Catalog& catalog, uint64_t keep_for_ms, UnixMs now) {
   Sweeper sweeper(place, now - std::min(now, keep_for_ms));
   // However far one shard lags, the others keep the last second that all have. While there is none, an object that is
   // put back may complete any.
-  const std::optional<RestorePoint> latest = catalog->Latest();
-  if (latest) sweeper.KeepSecond(*catalog, *latest);
+  const std::optional<RestorePoint> latest = catalog.Latest();
+  if (latest) sweeper.KeepSecond(catalog, *latest);
   return sweeper.Run(latest ? keep_for_ms : ArchiveOrder::kForEver).and_then([&sweeper] {
     return sweeper.snapshots_sound();
   });

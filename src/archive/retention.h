@@ -1,6 +1,6 @@
 #pragma once
 
-#include "archive/repository.h"
+#include "archive/catalog.h"
 
 namespace tercet::archive {
 
@@ -15,7 +15,7 @@ size_t ExpiredBases(std::span<const BaseInfo> bases, uint64_t keep_for_ms);
 //
 // `now` can only make it keep more: after the clocks are set back, a chain with no base yet has the earliest log.
 // If a snapshot can't be read, it spares what that needs, does the rest, and then fails.
-Result<> Sweep(const Repository& place, uint64_t keep_for_ms, UnixMs now);
+Result<> Sweep(const Repository& place, const Catalog& catalog, uint64_t keep_for_ms, UnixMs now);
 
 // Deletes those that Repository::SortSnapshots finds spare. A backup that was replaced during a command may have left
 // one.

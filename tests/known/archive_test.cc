@@ -48,40 +48,6 @@ TEST(KnownFeed, TwoChainsHaveOneDigest) {
   Promised(given.number() != archived.number(), "the id does not tell the chains apart, so its reader gets no gap");
 }
 
-class KnownArchiveOfACopy : public Script {};
-
-// After so long a stop each begins a chain, and neither sees the other's before that has a base.
-TEST_F(KnownArchiveOfACopy, ItStartsTogetherWithTheOriginalAfterALongStop) {
-  ArchiveOperator archive(cluster);
-  ASSERT_TRUE(Succeeded(archive.Start()));
-  std::vector<std::string> hosts = cluster.Nodes();
-  hosts.insert(hosts.end(), cluster.controllers().begin(), cluster.controllers().end());
-  const sim::FakeEtcd::Image etcd = cluster.etcd().Snapshot();
-  std::map<std::string, sim::DiskImage> disks;
-  for (const std::string& name : hosts) cluster.host(name).CutPower();
-  for (const std::string& name : hosts) disks[name] = cluster.host(name).drive().Save();
-  const sim::DiskImage shared = archive.drive().Save();
-  world.RunFor(400s);
-  const auto run = [&](const std::string& value, int writes) {
-    cluster.commits().ExcuseForks();
-    for (const std::string& name : hosts) cluster.host(name).CutPower();
-    cluster.etcd().RollBack(etcd);
-    archive.drive().Restore(shared);
-    for (const std::string& name : hosts) cluster.host(name).drive().Restore(disks.at(name));
-    for (const std::string& name : hosts) Start(name);
-    for (int i = 0; i < writes; ++i) Put("key", value);
-    EXPECT_TRUE(Succeeded(archive.AwaitPresent()));
-    return archive.drive().Save();
-  };
-  sim::DiskImage copy = run("of the copy", 100);
-  sim::DiskImage both = run("of the original", 1);
-  if (Triggered()) both.files.merge(copy.files);
-  archive.drive().Restore(both);
-  world.RunFor(10s);
-  const auto rows = archive.Export(std::nullopt);
-  Promised(!rows || rows->at("key").value.view() == "of the original", "the latest second is the copy's");
-}
-
 class KnownArchivePowerCut : public Script {
  protected:
   KnownArchivePowerCut() : Script({.writes = 3}) {}

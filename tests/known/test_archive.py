@@ -14,11 +14,6 @@ def test_a_feeds_id_tells_any_two_chains_apart():
     simulate_with_control("TwoChainsHaveOneDigest")
 
 
-@known("TF2", seconds=3, strict=True)
-def test_no_export_has_the_writes_of_a_copy_that_began_its_chains_with_the_original():
-    simulate_with_control("ItStartsTogetherWithTheOriginalAfterALongStop")
-
-
 @known("UK1", seconds=3, strict=True)
 def test_a_power_cut_leaves_no_hole_though_one_node_returns_late():
     simulate_with_control("ANodeReturnsTenSecondsAfterTheOthers")

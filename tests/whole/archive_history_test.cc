@@ -203,6 +203,39 @@ TEST_F(ArchiveHistory, TwoHistoriesInOneChainAreNamedAlsoInTheFormatOfTheLastRel
   }
 }
 
+// The writes of the copy and of the original to each shard.
+class TwoHistoriesInTwoChains : public ArchiveHistory, public testing::WithParamInterface<std::tuple<int, int>> {};
+INSTANTIATE_TEST_SUITE_P(With, TwoHistoriesInTwoChains,
+                         testing::Combine(testing::Values(1, 10, 100), testing::Values(1, 10, 100)));
+
+// After so long a stop each begins a chain, and neither sees the other's before that has a base.
+TEST_P(TwoHistoriesInTwoChains, AreNamedByReadersAndByStatus) {
+  const auto [of_copy, of_original] = GetParam();
+  ASSERT_TRUE(Succeeded(archive.Start(24h, 40s)));
+  PutAll("shared");
+  const UnixMs shared = archive.AwaitPresent().value();
+  const ColdCopy copy = StopAndCopy();
+  const sim::DiskImage fork = archive.drive().Save();
+  world.RunFor(400s);
+  sim::DiskImage both;
+  for (const auto& [value, writes] : {std::pair{"trial", of_copy}, {"real", of_original}}) {
+    StartFrom(copy);
+    archive.drive().Restore(fork);
+    for (int i = 0; i < writes; ++i) PutAll(value);
+    ASSERT_TRUE(Succeeded(archive.AwaitPresent()));
+    sim::DiskImage own = archive.drive().Save();
+    own.files.merge(both.files);
+    both = own;
+  }
+  archive.drive().Restore(both);
+  world.RunFor(30s);
+  EXPECT_THAT(Latest(), HasSubstr("two histories"));
+  EXPECT_THAT(archive.Verify(), HasSubstr("two histories"));
+  EXPECT_THAT(cluster.Status().value().at("troubles").dump(), HasSubstr("this cluster never had"));
+  EXPECT_LT(archive.Times().back().last, shared + 400 * kSecondMs);
+  EXPECT_EQ(ValueIn(archive.Export(shared)), "shared");
+}
+
 // The writes of the copy and of the original, and for how long each was off. After 400 s each begins a chain.
 class FeedOfTwoHistories : public ArchiveHistory, public testing::WithParamInterface<std::tuple<int, int, int>> {};
 INSTANTIATE_TEST_SUITE_P(With, FeedOfTwoHistories,

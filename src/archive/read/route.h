@@ -17,7 +17,7 @@ class Route {
 
   Route(const BaseInfo& base, const Goal& goal)
       : base_(base), goal_(goal), reached_(base.covered), arrived_(reached_ >= goal.index) {
-    history_.Note(Position{.index = base.archived, .second = base.from - kSecondMs, .epoch = base.epoch});
+    history_.Note(PositionOf(base));
   }
 
   const BaseInfo& base() const { return base_; }

@@ -507,17 +507,20 @@ void Shipper::SweepIfDue() {
       std::min<Duration>(std::chrono::milliseconds(parts_.order.base_every_ms / 2), kLongestBetweenSweeps);
   if (draft_check_) return;
   if (parts_.order.only_for_snapshot() || (swept_at_ && now - *swept_at_ < every) || !MayBegin(Job::kSweep)) return;
-  Begin(
-      Job::kSweep,
-      [keep_for = parts_.order.keep_for_ms, time = parts_.clock.Steady(),
-       given = parts_.order.taken](const Repository& place) {
-        return DropSpareSnapshots(place, given).and_then([&] { return Sweep(place, keep_for, time); });
-      },
-      [this](const Result<>& swept) {
-        if (swept) swept_at_ = parts_.runtime.Now();
-        if (swept || IsOfObject(swept.error())) sweep_error_ = swept ? "" : swept.error().message;
-        if (!swept) state(Job::kSweep).not_before += kSweepRetryAfter;
-      });
+  using Forked = std::optional<ShardId>;
+  const auto sweep = [keep_for = parts_.order.keep_for_ms, time = parts_.clock.Steady(),
+                      given = parts_.order.taken](const Repository& place) -> Result<Forked> {
+    const Result<Catalog> catalog = DropSpareSnapshots(place, given).and_then([&] { return Catalog::Read(place); });
+    if (!catalog) return Fail(catalog.error());
+    if (catalog->forked()) return catalog->forked();
+    return Sweep(place, *catalog, keep_for, time).map([] { return Forked(); });
+  };
+  Begin(Job::kSweep, sweep, [this](const Result<Forked>& swept) {
+    if (swept && *swept) forked_ = *swept;
+    if (swept) swept_at_ = parts_.runtime.Now();
+    if (swept || IsOfObject(swept.error())) sweep_error_ = swept ? "" : swept.error().message;
+    if (!swept) state(Job::kSweep).not_before += kSweepRetryAfter;
+  });
 }
 
 }  // namespace tercet::archive

@@ -123,7 +123,7 @@ class Shipper {
   std::map<ShardId, Base> uploaded_;  // They wait for their chains to be archived far enough.
 
   Instant next_audit_ = Instant::max();
-  std::optional<ShardId> forked_;   // An audit has found two histories of it.
+  std::optional<ShardId> forked_;   // An audit or a sweep has found two histories of it.
   std::optional<ShardId> foreign_;  // That one, or one whose chain ends in another history.
 
   uint64_t cut_for_ = 0;  // The request.
