@@ -20,7 +20,6 @@ Each page says what was tried, or that nothing was. The [README](../../docs/know
 | FW1, FW2 | [Frameworks that hide a refusal](FW1-FW2-frameworks-that-hide-a-refusal.md) |
 | RK1, RK2 | [Later writes that a rollback can't see](RK1-RK2-later-writes-that-a-rollback-cannot-see.md) |
 | RM1 | [Moves of files filled the holders' disks](RM1-moves-filled-the-holders-disks.md) |
-| TF2 | [Two histories in two chains go unnoticed](TF2-two-histories-in-two-chains.md) |
 | V10 | [A frozen node is found late](V9-V10-the-price-of-calm-under-overload.md) |
 | XC1 | [Quick hand-offs outran a backup](XC1-quick-hand-offs-outran-a-backup.md) |
 
@@ -351,6 +350,7 @@ Many of these pages end with a narrower case that is left.
 | TP1 | [A copy of a data folder could start on its original's log](TP1-a-copy-could-take-its-originals-log.md) |
 | TP2 | [With many shards, deletions freed a full disk far too late](TP2-many-shards-kept-a-full-disk-full.md) |
 | TP3 | [Deletions left a full backup no room for their own merges](TP3-deletions-left-no-room-for-their-merges.md) |
+| TF2 | [Two histories in two chains went unnoticed](TF2-two-histories-in-two-chains.md) |
 | U1 | [A backup that restarted under load was called sick, and its files moved](U1-a-restarted-backup-is-called-sick.md) |
 | US1 | [A gateway's question waited for a node that had died](US1-a-question-waited-for-a-dead-node.md) |
 | US2 | [A change of the secret stopped a standby](US2-a-new-secret-stopped-a-standby.md) |

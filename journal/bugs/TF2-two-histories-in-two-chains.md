@@ -1,13 +1,26 @@
-# TF2: Two histories in two chains go unnoticed
+# TF2: Two histories in two chains went unnoticed
 
-Area: archive. Kind: bug. State: open.
+Area: archive. Kind: bug. State: fixed.
 
-**Found by** a test of [the feed](TF1-silent-misses-of-the-feed.md), in the simulator. It runs the two clusters in turn and joins their objects. They were not run side by side.
+**Found by** a test of [the feed](TF1-silent-misses-of-the-feed.md), in the simulator. It runs the two clusters in turn and joins their objects.
 
-**How it shows.** A stopped cluster is copied, and both start over five minutes later. Each begins new chains, and sees the other's only once those have bases. Then `verify` finds nothing, status names no trouble, and the latest second is of whichever has the longer log.
+**How it showed.** A stopped cluster was copied, and both started over five minutes later. Each began new chains, and would have seen the other's only once those had bases. Then `verify` found nothing, status named no trouble, and the latest second was of whichever had the longer log.
 
-**Cause.** Audits and readers look for two histories only within one chain. Two chains pass for those of two backups of one cluster.
+**Cause.** Audits and readers looked for two histories only within one chain. Two chains passed for those of two backups of one cluster.
 
-**A likely fix.** The feed compares the sections of all chains that could be of one log, in `src/feed/forks.cc`, and does give an error here. Audits and the catalog could do the same. That was not tried.
+**Fix.** The catalog, through which every reader chooses its second, compares the first base, the last base and the end of each of a shard's chains. Two points in different epochs are of two histories if either holds:
 
-**Test.** `tests/known/test_archive.py`.
+- The epoch falls as the index rises, with no salvage between them.
+- The time falls by 5 s or more, though both chains succeed the same one and are of one era.
+
+No second from where they parted is then offered. The backup that sweeps the archive reads the catalog, so it stops and status names the trouble, within 15 minutes or half of `--base-every`.
+
+| Other way | Why not |
+|---|---|
+| The rule within a chain, as the feed uses it | The time may rightly fall between a chain and its successor. The feed's error passes, but the catalog's would spoil a sound archive for good. |
+| Audits read the catalog when they meet another chain | We built that first. They look only at log after their own base, so they missed a copy that had stopped by then, while readers refused the archive. And a large archive is audited no more often than it is swept. |
+| A backup proves each rival chain by its own log, and leaves a mark | That is exact, but it needs a new kind of object, and a trial copy must write nothing. |
+
+**What it can't tell.** If one of the two stops within seconds, with a shorter log and the lower epoch in every shard, its chains look like the other's past. That is the case of [a cluster that has moved](RV2-a-copy-wrote-into-the-originals-archive.md), and the one that stopped says so when it starts again.
+
+**Test.** `TwoHistoriesInTwoChains.*`, with nine pairs of loads.
