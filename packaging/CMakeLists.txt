@@ -30,7 +30,8 @@ install(PROGRAMS generator.sh DESTINATION lib/systemd/system-generators RENAME t
 
 install(TARGETS tercet)
 install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME tercet.conf)
-install(FILES tercet.toml gateway.toml feed.toml alerts.yml dashboard.json DESTINATION share/tercet)
+install(FILES tercet.toml gateway.toml feed.toml alerts.yml dashboard.json outage_dashboard.py
+        DESTINATION share/tercet)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/images DESTINATION share/doc/tercet)
 install(CODE "set(docs [[${PROJECT_SOURCE_DIR}/docs]])\nset(staging [[${CMAKE_CURRENT_BINARY_DIR}/docs]])")
 install(SCRIPT install_pages.cmake)

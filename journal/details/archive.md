@@ -53,7 +53,7 @@ Where two eras have the same second, the later one counts, unless its clocks wer
 A step of under 4 s begins no era. One of under 10 s may begin none if nobody confirms it or the cluster restarts, and before version 5 none does. Readers then infer the step from the seconds, which [can fail](../../docs/known-issues.md) if shards were down meanwhile (ZA4).
 
 The backup that ships shard 0 also deletes what has expired, and takes snapshots. For those it runs the cut of a [scan](scans.md) over all keys, which gives each shard's log position at one instant, and waits until the place has the log up to there. It then reads the files and the log. A log object may have records from both sides of a purge, so the snapshot keeps a copy of its later part instead.
-The leading controller only keeps the order, in etcd and signed with the cluster's secret. Nodes keep a copy, so the archive goes on without controllers and through the loss of etcd. [File formats](../../docs/formats.md#the-archive) describes the objects.
+The leading controller only keeps the order, in etcd and signed with the cluster's secret. Nodes keep a copy, so the archive goes on without controllers and through the loss of etcd. [File formats](../../tests/formats/README.md#the-archive) describes the objects.
 
 ## How a restore works
 
@@ -101,3 +101,112 @@ Every object but a deep file begins with this header and its [encoded](../../doc
 | The cluster's id | 8 |
 | Checksum of the object's path | 4 |
 | Length of the struct | 4 |
+
+## From the manual of 0.6.0
+
+These passages are as of cdc41916. Where they differ from the text above, they hold.
+
+### Start the archive
+
+`tercet archive start` returns once every shard can be read from the repository.
+
+### Take a snapshot
+
+While the archive is on, a snapshot copies no data unless a purge has rewritten the files. The backups read all that the
+snapshot needs, and the command fails if any of it is damaged. Nothing ages out of the archive meanwhile. If the archive
+is off, the command turns it on for as long as it needs.
+
+### Undo a rollout
+
+It reads the log from the base before `--to` on, and of the base only what the changed keys need. `--scratch` needs room
+for the writes that match. To share the work, give several commands their own `--slots`. A [user](../../docs/security.md#users)
+needs `+info +get +getversion +pexpiretime +multi +exec +set +delifeq` on the keys. Gateways and write nodes must run
+release 0.6.0 or later.
+
+### Recover from the loss of a site
+
+In place of `--at latest`, you can give a time such as `--at 2027-01-08T15:04:05Z`, or a snapshot's id. The command
+never guesses. If you name no exact state and the archive has later writes than it would take, it refuses, and says what
+to give instead. `export --from` takes the same choices.
+
+Clients get `-LOADING` until every shard is filled. If the command is interrupted, run it again. A restore into another
+number of shards is slower, and needs room for two copies of eight of the archive's shards in the folder that
+`--scratch` names. Commands on several machines can share the work through `--slots`. A shard in which a salvage has
+accepted a loss may have taken writes, so filling it takes `--accept-loss`.
+
+### Keep a second site
+
+If the archive has a hole, or the follower was away for longer than `--keep-for`, it loads the affected shards again.
+They answer `-LOADING` meanwhile, and need room for both the old and the new data.
+
+### Give the source a lease
+
+`--lease off` and `tercet archive stop` end the lease, and wait until the archive has that change. If the repository is
+lost, `tercet archive stop --no-standby` opens the source again. By that flag you assert that no standby cluster has
+been or will be promoted.
+
+### Switch sites
+
+`demote` closes the old cluster to writes, and `promote` opens the new one once it has them all. Then point the gateways
+at the new cluster, and restart them. To call a switch off after `demote`, promote the old cluster instead. That is
+refused if a standby cluster has been promoted, unless you add `--take-over`.
+
+### Take over from a lost site
+
+Writes that were not archived are lost, and the command prints the time up to which it has them all. A standby cluster
+with fewer shards than its source refuses if it would drop archived writes. If the repository is lost too, or no
+follower runs, add `--now` to `--switched-off`. That keeps only what the standby cluster already has.
+
+### When the archive fails
+
+No write ever waits for the repository. If that is full, slow or away, each node holds its log for it, up to a
+quarter of `debt_limit_bytes`. A longer outage leaves a **hole**, which is a stretch of seconds that can't be read. So
+does a salvage, a shard that is down for over five minutes, a time in doubt, or a large step of the clocks. The archive
+then goes on by itself from new bases. Status shows its lag and its holes.
+
+After a stop of all nodes, writes wait up to 5 s for the last nodes, since the time is in doubt until those answer.
+
+### Export
+
+An export of a running cluster has every key that exists throughout it, but it is not one instant. For one instant,
+[export a snapshot](../../docs/archive.md#take-a-snapshot). To share the work, give several commands their own `--slots`, such as
+`0-8191`. An export of a standby cluster or a demoted one prints a warning. With `--control` or `--dir`, it also gives
+the lag.
+
+An export's first and last lines end in a few tabs and spaces, by which an import knows that nothing was cut off.
+
+### Run it
+
+It keeps 384 MiB of the archive and 128 MiB of unsent replies. While those replies fill their room, it closes clients
+that have not read for 2 s. Beyond that, each of its ten workers holds what it is reading: a few MiB as a rule, and
+about 150 MiB with one very busy shard and the largest values. A command may have 64 KiB.
+
+### Read it
+
+`A-B` is a range of slots, and `PATTERN` a glob as in `SCAN`. Each reader costs the feed a pass over all changes to its
+slots, whatever its pattern. `ID` is that of the last entry that you have handled. To begin, give `$` for the present,
+or a time in milliseconds, such as that of an `export --at`. `XINFO` gives the oldest id as `recorded-first-entry-id`,
+and the present as `last-generated-id`. Ids rise, but are not times. One that is given with another range of slots
+gets a `gap` first. So may a time, while the archive has a step back of the clocks.
+
+### Errors
+
+| Reply | What to do |
+|---|---|
+| `-TRYAGAIN`, or a closed connection | Ask again with the same id. |
+| `-ERR` that names the oldest id | You were away for longer than `--keep-for`. Start again. |
+| `-ERR` that names another cluster, or a demotion | Start again. After a [switch of sites](../../docs/archive.md#switch-sites), use the new site's feed. |
+| `-ERR` that names two histories | A copy of the cluster has written to the repository, and you may have been given its changes. Start again from a new repository. |
+| `-ERR` that names a damaged or missing object | Put the object back, or start again. |
+| `-ERR` that says the clocks were set back | Start again. Until `tercet upgrade`, a step back pauses the feed for as long as the step, and one of over five minutes gives this error. |
+
+### The archive
+
+Each owner begins each second of a shard's log with a small record of the time. One backup of each shard collects the
+committed records, and writes those of all its shards to the [archive](../../docs/archive.md) as one object each second. Committed
+records never change, so a backup that has been replaced can only write duplicates. After the clocks are set back, one
+time names two instants. So each second also has an **era**, which counts those steps, and no state mixes two eras.
+
+A restore loads files as if they were hand-offs. A follower then sends each second's writes through the standby
+cluster's log. A shard takes a second only if it has not passed it already, so a follower that pauses and wakes changes
+nothing.

@@ -295,3 +295,58 @@ draining or was replaced while it was down. A backup does so beyond `backup_copi
 
 A removed process idles until it is stopped, and tells each leader that it was removed, so it stays out even if etcd forgets. It fails `/health` and gives
 clients and gateways no map. A fresh start under its name joins as a new node.
+
+## From the manual of 0.6.0
+
+These passages are as of cdc41916. Where they differ from the text above, they hold.
+
+### Limits of flags
+
+`--shards` is at most 16,384, and a node's `--memory` at least 256 MiB. `[::]:PORT` listens on every address. A gateway has
+by default half as many threads as there are cores, and at most 4. With `--tls-cert-file` and `--tls-key-file`, its port
+uses TLS too, unless it has `--plain-clients`. `local start` reloads a gateway that is running.
+
+### Reports and the map
+
+Each node reports to the leader twice a second, and at once when something happens. The leader sends back the **map**,
+which gives every shard's nodes. Changes travel as small numbered steps, first to the nodes that they concern. With no
+fault and no move, nothing is written to etcd.
+
+### Failure detection
+
+Each node also measures the delay of its own loop, links and disk, and its machine's stolen time. The leader compares
+nodes of one role. The nodes that take over a slow one's shards are the next to run late, so it
+[relieves](../../docs/troubleshooting.md#a-node-is-slow-or-sick) one machine at a time, and only when clients suffer.
+
+### Placement
+
+Placement is a set of pure functions in `control/placement`. They first keep each shard's copies on different machines
+and zones. They then even out the shares within each role, by each node's speed and disk room. Among equal moves they
+prefer the one that adds the fewest peers, so a node's connections don't grow with the cluster. When one owner stays
+busier than the rest, shards are weighed by their measured load.
+
+Ownership is cheap to move, and files are dear. So a dead node's shards go to their standbys at once. Each owner has
+about eight standbys, so that none of them gets much of its load. The old files of a dead backup or merge node are not
+copied for up to ten minutes, as long as two sound copies remain. A machine usually reboots in less time than its files
+take to copy. Meanwhile a substitute takes a merge node's new hand-offs, and gives its shards back when it returns.
+The substitute copies the old files sooner if garbage grows, a disk is short of room, or a purge or `verify` runs.
+
+The leader works out a whole **plan** of owners and standbys before anything moves, so each shard changes only once.
+Each epoch change costs its owner some work, so all are charged to one budget (`change_budget.h`). Shards that may be
+unable to serve go at once, and those that are short of a member go next. Moves for balance share a few places in the
+whole cluster, which halve when commits slow down, and come back if that does not help. A fault never waits for them.
+
+### What etcd holds
+
+| Key | Content |
+|---|---|
+| `/tercet/election/leader` | The leader's address and term, under a short lease |
+| `/tercet/election/challenge` | Another controller's count of the nodes that it reaches |
+| `/tercet/state/cluster` | The cluster's id, shard count, format version and settings |
+| `/tercet/state/nodes/ID` | A node's name, role, machine, address and state |
+| `/tercet/state/orders` | The last order about each node's drain, and the nodes that were removed with their data |
+| `/tercet/state/shards/N` | The active epoch, any proposal, and the furthest known commit |
+
+If etcd returns empty or old, each node reports its latest epochs and settings, and the latest wins. Each controller
+also keeps the cluster's id, its list of nodes and the epoch floors in its own folder. So the leader knows whom it has
+not yet heard from, and never starts a shard empty because its nodes are late.

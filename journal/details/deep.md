@@ -256,3 +256,19 @@ A gear engages when the strain `s` reaches 0.5 while a merge runs, and holds for
 admits `(1 - s) / 2s` bytes of hand-offs, in the order of their offers (`intake.cc`). So hand-offs slow to the rate that
 merges sustain, and the files stay near twice the live data.
 Besides, past 24 runs one shard's hand-offs are spaced by 0.1 s times the square of the excess, and at 40 they stop.
+
+## From the manual of 0.6.0
+
+These passages are as of cdc41916. Where they differ from the text above, they hold.
+
+### Merges
+
+A merge takes neighbouring runs, and `merge_policy.cc` picks them. Runs of like size are merged to keep their number
+low. All of a shard's runs are merged when overwritten and deleted data passes `garbage_percent` of the node's live
+data. The merge node estimates that garbage by sampling keys, so a shard that only grows is not rewritten for nothing.
+Thresholds differ a little between shards, so those that were loaded together don't all merge at once.
+
+A merge copies only pointers to large values. When enough of a value file is dead, a merge moves its live values to a
+new one, a bounded slice at a time. Those moves are most of what disks write under random overwrites, so files are made
+to die whole where they can. A hand-off writes a value file for each class of time to live, four at most. Files of
+ordinary size are joined only when a shard has thousands, and then with their neighbours in age or deadline.

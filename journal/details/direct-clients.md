@@ -67,3 +67,27 @@ These come on top of the [limits of commands](../../docs/commands.md#limits).
 | Commands that wait for that | 128 MiB; 256 MiB for all clients | The connection is not read. After 10 s, those commands and all that follow get `-ERR` and are not run, until the client has read every reply |
 | Slot maps on their way from one node | About 1 MiB, each counting for at most 100 ms, and only while its client reads | Others who ask wait their turn, so distant clients get as little as 10 MiB/s together. Give clients several nodes to ask |
 | Requests held by one node; replies likewise | 512 MiB | Those over 16 KiB get `-OVERLOADED`. A connection that holds memory and has stalled for 10 s is closed |
+
+## From the manual of 0.6.0
+
+These passages are as of cdc41916. Where they differ from the text above, they hold.
+
+### Direct clients
+
+Stock cluster libraries repeat or reorder writes when slots move, and no reply of a node can prevent that. So nodes
+refuse data to any connection that has sent `CLIENT SETINFO LIB-NAME`. Libraries that send no name, such as hiredis and
+redis-py 4.3.4, belong behind a gateway too. A client of your own must follow these rules:
+
+- Never send a write again whose reply was lost, unless it has a version.
+- Send a slot's redirected commands again in their order, and a transaction as a whole.
+- Send `WATCH` and its `EXEC` on one connection. A node aborts such an `EXEC` rather than redirect it.
+- Set a timeout of about 7 s. After it, or after `-CLUSTERDOWN`, ask another node for the map.
+
+Suppose that a pipeline holds `SET k 1` and then `SET k 2`, and the first gets `-MOVED` or `-CLUSTERDOWN`. If the node
+accepted the second, your retry of the first would overwrite it. So the node also refuses later commands for that slot
+on that connection. Once it can serve the slot again, it answers `-ASK` with its own address, or closes the connection.
+Send `ASKING` and the command again, or reconnect.
+
+Every node's `SCAN` lists all keys of the cluster, so walk only one node. Its `DBSIZE` counts only its own slots. A
+backup redirects reads to the owner unless the connection has sent `READONLY`, and takes `READONLY LOCAL` to mean the
+same.

@@ -77,3 +77,15 @@ The section `keycount` says what the figure rests on:
 | `keycount_shards`, `keycount_counted_shards` | If they are equal, nothing is scaled up. While no shard is counted, the figure is only the keys seen so far. |
 | `keycount_age_seconds` | The age of the oldest count in it. |
 | `keycount_standard_error` | In keys, from how much the counted shards differ. It can't foresee one huge tag in a shard that is not counted yet. |
+
+## From the manual of 0.6.0
+
+These passages are as of cdc41916. Where they differ from the text above, they hold.
+
+### Finding a busy client
+
+`CLIENT LIST` and `CLIENT KILL` take the filters `ID`, `ADDR`, `LADDR`, `USER`, `NAME`, `LIB-NAME`, `LIB-VER`, `TYPE`,
+`MAXAGE` and `SKIPME`. The slow log keeps 128 commands that took 10 ms or more, by default, and hides keys that you may
+not read.
+
+`CONFIG SET` changes `slowlog-log-slower-than` and `slowlog-max-len` until the next restart.

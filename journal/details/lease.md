@@ -64,3 +64,13 @@ A leader that finds no keepsake acts only once every listed write node has shown
   If most wall clocks jump ahead while no controller renews, the lease is shortened by as much, since that is just how a pause of those machines looks.
 - Each address in `--control` leads to one controller, and to the same one from every host.
 - The cluster has one etcd. A second control plane, started on a copy of a controller's folder beside a first that still runs, can't know what the first renews for nodes that it does not reach.
+
+## From the manual of 0.6.0
+
+These passages are as of cdc41916. Where they differ from the text above, they hold.
+
+### The owners' lease
+
+The leader renews it with each report. If etcd is down, a majority of the controllers can renew it instead. Before a
+salvage gives a shard away, most controllers store an **epoch floor** for it, and no later renewal covers an epoch below
+that.

@@ -183,3 +183,39 @@ benchmarks/peer.sh down /tmp/valkey
 
 With a barrier, one more connection to each primary sends a `SET` and a `WAIT` every 10 ms. Without that traffic a lone
 Valkey client waits a second for each barrier.
+
+## From the manual of 0.6.0
+
+These passages are as of cdc41916. Where they differ from the text above, they hold.
+
+### Load generator
+
+It overwrites keys named like `{m00001234}:reg:07`, and refuses to run if any holds a value that it did not write. Don't
+run it while real meters use those names. `--state FILE` saves what each key must hold, so that a later run with
+`--verify-only` can check a restart. On a large cluster, `--sample-share 0.1` limits both that search and the final
+reads to a tenth of the meters.
+
+```sh
+tercet bench --dir demo                                  # as fast as the cluster goes
+tercet bench --dir demo --rate 100k --surge scattered    # a fixed rate, with a surge
+```
+
+For a deployed cluster, give `--connect` with a gateway's address, and `--through gateway`. With `--rate`, latency
+counts from the time at which a request was due, and a refused request counts as slower than any reply. To use several
+machines, give each its own `--part` and the same `--start-at`, and add up their `--json` results with `--merge`.
+
+The default traffic is the **rollout mix**, which `--ops` changes. Of its writes, 60% are `SET ... IFNEWER`, 28% `SET`,
+10% keys of `MSET` and 2% `DEL`. It has 4 reads for every 100 writes, 2 scans of one meter for every 1,000, and 25 scans
+across shards for every million. `--peer valkey` drives Valkey instead, with `SET` for `IFNEWER` and `MGET` for scans.
+
+Each meter has 50 keys, whose values compress by half. `--mix` sets their sizes:
+
+| `--mix` | Values | Mean size |
+|---|---|---|
+| `state`, the default | Mostly 32 to 512 bytes | 175 B |
+| `history` | Nearly half of the keys hold 1 to 64 KiB | 15 KB |
+| `large` | All 16 KiB | 16 KiB |
+
+Blocks are overwritten at random, or oldest first with `--blocks-in-turn`. With `--ops set=95,append=5,blocks=0.1`, meters
+append blocks under new keys with one of the `--lifetimes`, and read them. That needs the generator's clock within 2 s
+of the cluster's. `--block-form binary` or `json` fills blocks with load profiles.

@@ -248,7 +248,7 @@ bytes holds 504 of the chunk's header and records, and then a stamp. Numbers are
 | Checksum of the rest of the record | 4 |
 | Length of the body | 4 |
 | Shard | 4 |
-| Kind: writes, open, active, install, the node's own memory of the shard, packed writes, or the start of a [second](../../docs/formats.md#the-archive) | 2 |
+| Kind: writes, open, active, install, the node's own memory of the shard, packed writes, or the start of a [second](../../tests/formats/README.md#the-archive) | 2 |
 | Whether the body begins with [receipts](receipts.md#layout) | 2 |
 | Epoch number and nonce | 16 |
 | Index | 8 |
@@ -303,3 +303,49 @@ segments are copied to its head, up to 16 MiB a second: of those under an eighth
 [nearly full](sick-nodes.md#full-disks) keeps less.
 
 While the [archive](../../docs/archive.md) is on, empty segments stay for as long as it lags, up to a quarter of `debt_limit_bytes`, so that it can fetch records that have been trimmed. They are nobody's debt or copy, and go when the disk runs short. Each trim's memory record says which records were committed, so a restart finds them again.
+
+## From the manual of 0.6.0
+
+These passages are as of cdc41916. Where they differ from the text above, they hold.
+
+### Commit
+
+Each message costs its receiver a wake-up and a sync. So only one member, the owner's **partner**, gets each record at
+once. The others get it shortly after its commit, or sooner if the partner is slow.
+
+### Whose answers count
+
+In a log of only two members, the merge node is a **witness**. It holds no records, but remembers who sealed it, and so
+gives the third answer.
+
+Even members that seem to have the same disks may all have gone back to images. So an epoch opens only if it reaches the
+furthest commit that the controller, a backup or a merge node knows of.
+
+### Going on without a member
+
+On only two machines there is no independent third answer. The leading controller then gives it, since it knows of every
+proposal that it has made itself.
+
+### When etcd goes backward
+
+An etcd that was restored or emptied may have forgotten an epoch. But seals are synced, and each member reports every
+proposal that has sealed it. Any two proposals seal a common member, so a new owner learns of the forgotten ones. It
+seals them too, and continues from the latest that has an active record.
+
+### Torn or damaged
+
+A disk writes each sector whole or not at all, so every sector of the log has its own checksum. A last write with some
+blank or outdated sectors is torn. A wrong checksum, or a bad write before a good one, is damage. Small files beside the
+log record which segments must exist and how far they reach, so a log that is cut short is damage too.
+
+A running node also reads its whole log once in each `scrub_every`, and fetches damaged records again.
+
+### Give the log its own device
+
+| To | Stop the node, and |
+|---|---|
+| Change the device | Move the whole WAL folder, and change `--wal-dir`. |
+| Go back to one folder | Replace the file `log` in the data folder with the WAL folder's `log`. Empty the WAL folder, and drop the flag. |
+| Go on after the device is lost | Remove the file `log` from the data folder, and give an empty WAL folder. This counts as a lost disk. |
+| Replace the data disk | Empty the WAL folder too. |
+| Move the data folder, or start a copy of it | Remove the file `used-by` from the WAL folder that it is to use. |

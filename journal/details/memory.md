@@ -81,3 +81,53 @@ The last two terms have fixed limits, which must leave room for a request of 64 
 | The log's index | 12 bytes for each record, which counts as 128 or more toward `debt_limit_bytes` | Writes are slowed. |
 | [Receipts](receipts.md) of replies that a gateway may not have heard | 128 MiB | The oldest are forgotten. |
 | At start-up | One log segment | |
+
+## From the manual of 0.6.0
+
+These passages are as of cdc41916. Where they differ from the text above, they hold.
+
+### Limits
+
+| What | Limit |
+|---|---|
+| A key | 4 KiB |
+| A value | 16 MiB |
+| A command, a transaction or a reply | 64 MiB |
+| The values that a transaction reads, or writes | 64 MiB |
+| The keys of a command or transaction, or rows with `WITHVERSIONS` | 65,536 |
+| The keys that a connection watches | 1 MiB |
+| The groups of `COUNTPREFIX` | 1,024 |
+| An inline command | 64 KiB |
+| `INCRBYFLOAT`s on numbers of over 100 digits, in one transaction | 100 |
+| Steps to match one request's keys with the user's patterns. A plain prefix takes one step for each key. | 16 million |
+| Patterns of `CONFIG GET` | 256 |
+| A pipeline that is sent before any reply is read | 128 MiB |
+| The time of one scan | 6 s, which is 4 times `request_timeout` |
+| Scans across shards under way at one node | 1,024 |
+| Connections to one node | 32,768, or half its limit on open files |
+
+### In a container
+
+A gateway needs no init process, and writes only to `--data` and its socket. Its `--memory` is by default 2 GiB, or half of
+its container's limit if that is less. The largest values need over 32 MiB of it for each thread.
+
+`--memory` bounds the requests and replies of all clients together, but each connection can always run one command of up
+to 16 KiB. So for each busy connection, add 6 KiB and twice its largest such command or reply, and 40 KiB for TLS. Leave
+room for the kernel's buffers too.
+
+### Memory
+
+Without the flag, a node goes by the limit of its container or control group, if no other process is in it. Otherwise
+both sizes are at most 256 MiB. A size that you set yourself stands, and a node refuses to start if it can't fit in
+`--memory`. A node's memory does not grow with its data:
+
+*In flight* is the clients' unanswered requests and unread replies, with at least 1 KiB for each connection. *Backlogs*
+wait for a slow disk or peer, and are empty while all keep up. Each has a
+[fixed limit](memory.md#limits), most of them 64 MiB or less. The *directory* of tags speeds up scans
+across shards. It takes up to half of `cache_bytes` on a write node: about 9 bytes for a short tag, and 11 more that speed
+up writes while there is room. Each merge thread past two adds 16 MiB.
+
+A backup that archives has more backlogs: up to 120 MiB for bases, 64 MiB while it checks a snapshot, and 50 MiB while
+it writes a large log object.
+
+On a small node those shrink. So do the limits on requests, and a request of 64 MiB needs a node of 1 GiB.

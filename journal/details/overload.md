@@ -59,3 +59,26 @@ A gateway does not take back what it has sent to a node. So once a client's requ
 
 `benchmarks/overload.py --dir DIR` offers a local cluster three times its capacity and kills a write node meanwhile. It also kills or freezes nodes at 80% of the capacity. It prints each
 figure beside its goal.
+
+## From the manual of 0.6.0
+
+These passages are as of cdc41916. Where they differ from the text above, they hold.
+
+### Overload
+
+A cluster that is asked for more than it can do serves what it can, and refuses the rest with `-OVERLOADED`. A refused
+write is never applied. Requests wait first, so a short burst gives no errors: a gateway waits for 10 s, and a node for
+`request_timeout`. While refusals go on, requests wait only a fifth as long, which keeps the queues short. Bulk loads
+such as `redis-cli --pipe` are only slowed.
+
+The `Bottleneck` line says which role to add. For more detail, each write node's `write_limit` in `t status --json` says
+why its writes wait.
+
+| `write_limit` | Cause | What to do |
+|---|---|---|
+| `cpu` | The node is too busy. | Add write nodes. |
+| `debt` | Merge nodes take hand-offs too slowly. | Add merge nodes. |
+| `commits` | The log's second copy is behind. | Check the network and the other members. |
+| `log-disk`, `memtables` | The node's own disk is behind. | Use a faster disk. |
+| `full-disk`, `spent-disk`, `room-for-log`, `room-for-files` | Its disk, or one that it needs, is full. | See [below](../../docs/troubleshooting.md#a-disk-is-full). |
+| `stopping` | The node is stopping, and could not hand its shards over. | Wait for the failover. |

@@ -70,3 +70,20 @@ The leading controller asks every listed node a few times a second (`control/adm
 
 The purge ends when, in one round, every shard's owner reports its clean manifest and every node has swept. Each node also names the nodes that it has ever seen and the leader does not list, since etcd and the controllers' folders may be older than those (`node/known_nodes`). It forgets one only when a leader says that its folders are erased.
 Saved manifests need no step, since they hold no key and no value.
+
+## From the manual of 0.6.0
+
+These passages are as of cdc41916. Where they differ from the text above, they hold.
+
+### Erasing data
+
+A purge rewrites most files, so run it once for many deletions, say each night. The cluster serves meanwhile, and it is
+safe to interrupt the command and run it again. It prints what it waits for, such as a node that is down, an archive
+that lags or room on a disk. Just after `tercet delete` or `import`, it first waits up to 30 s. It fails while a
+`set-aside/` folder or a removed node may still hold data.
+
+### Purging
+
+A [purge](../../docs/security.md#erasing-data) fixes a cut in each shard's log, hands off all that came before it, and merges those
+runs until no file has a value that was dead by then. Once no node has older records to give to another, each rewrites
+its log and deletes its older files. Only manifests record the progress, so any process may restart at any step.

@@ -104,3 +104,17 @@ A volume for `--data` is still better. It spares other gateways' crashes from co
 A large pool gets shallower pipelines, so that 4,000 connections that pipeline values of 1 KB fit in a container of 128 MiB.
 
 But a connection can always run one command of up to 16 KiB, whatever is left. So give the container room for the kernel's buffers, and for each busy connection 6 KiB and twice its largest such command or reply. TLS adds 40 KiB.
+
+## From the manual of 0.6.0
+
+These passages are as of cdc41916. Where they differ from the text above, they hold.
+
+### Lost connections
+
+Nothing is quarantined if the client sent `QUIT`, or closed in order with every reply read. Refused writes never prolong
+the ten seconds, but time does not count while the gateway restarts or the sender's calls are stalled. A connection that
+opens during the quarantine of a `WATCH` or `MULTI` has its first such call refused, up to ten minutes later.
+
+The gateway knows where the last call began for redis-py, go-redis and Jedis. On its own machine, it also knows that for
+ioredis, node-redis, valkey-glide and Lettuce. For other clients it quarantines the connection's writes of the last 5 to
+10 s.

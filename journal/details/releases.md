@@ -243,7 +243,7 @@ Check these first:
 | What changed | What to do |
 |---|---|
 | A new cluster is created only on an order, and `--expected-nodes` is never given up on. | Add `tercet create` to scripts that deploy. Take `--expected-nodes` out once a cluster exists. |
-| A new cluster beyond loopback needs TLS, an `https` etcd and a secret of 16 bytes or more. Clusters that exist are not affected. | Follow the [runbook](../../docs/runbook.md#deploy), or give the controllers `--insecure`. |
+| A new cluster beyond loopback needs TLS, an `https` etcd and a secret of 16 bytes or more. Clusters that exist are not affected. | Follow the [runbook](../../docs/deployment.md#deploy), or give the controllers `--insecure`. |
 | Libraries no longer repeat `-CLUSTERDOWN`, since redis-py repeated a whole pipeline with it. A tab follows the word, in place of a space. | Catch the error by how it starts, in redis-py as a `ResponseError`, and [repeat the write yourself](direct-clients.md). |
 | A slot that leaves a node and comes back may answer `-ASK`. After `-CLUSTERDOWN`, a connection is closed once the slot can be served. | Stock clients handle both. A client of your own must send `ASKING` and the command again, or reconnect. |
 | A cluster with several zones takes no writes while only one of them works. | With two zones, set `least_zones = 1` on the controllers to go on in one. Take it out before you go back to 0.2.0. |

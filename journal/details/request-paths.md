@@ -120,3 +120,89 @@ conditional write, also gets `-OVERLOADED` if the holders of its deep files are 
 refuses writes when its disk is [full](sick-nodes.md#full-disks), or when other nodes have no room for more of its debt or of its log.
 Commands that only delete pass a full disk, and go on up to a sixteenth past the debt limit. If a failover has brought a node
 more debt than its limit, they go on a sixteenth of the limit past that.
+
+## From the manual of 0.6.0
+
+These passages are as of cdc41916. Where they differ from the text above, they hold.
+
+### A write
+
+1. The gateway sends the command to the slot's owner. There `resp/` parses it in place, and calls `Backend`.
+2. `shard/write/` adds the write to its shard's open batch. If the shard is moving or the node is overloaded, the write
+   waits in a queue first. There `WriteQueue::Judge` says whether it enters, waits or is refused. Writes never wait for
+   room once they are in the log.
+3. `group_commit` flushes the batches of all shards together. A flush costs as much as hundreds of writes, so a steady
+   stream is flushed at a **beat** of 4, 8 or 12 ms. `beat_pacer` takes the longest that keeps the p99 under 25 ms and
+   does not slow the writers. A lone write goes at once. A stream's flush waits for the last one to commit only if the
+   owner's own disk or loop is behind.
+4. `log/` makes each batch a record, and sends one frame to each peer. A node syncs its own records together with those
+   that it expects from other owners at the same beat.
+5. When two members have synced a record, it is applied to the memtable, and its replies go out.
+
+Conditional writes, counters and transactions are decided on the owner, and only their results are logged. The owner
+looks for the key in the batches that have not committed, then in memory, and last in the deep levels. While it waits
+for such a lookup, only later writes of the same connection and slot wait with it.
+
+`IFNEWER` usually needs no lookup. The owner keeps upper bounds on its keys' versions, and a version above the bound
+must be newer. This works best when versions are times.
+
+### A read
+
+Meanwhile `shard/read/` looks for the key in the shard's recent data and in the row cache. If neither has it, the owner
+asks a holder of the deep levels, usually the merge node. It passes over a holder for a second if that answers much
+later than another. If the epoch ends first, the read starts again.
+
+Reads of up to 32 keys pass through one **read stage**, whatever their shards. It sends each holder one batch of keys,
+and one echo from a member confirms the reads of many shards. It makes one attempt, and leaves all waiting and retrying
+to each shard's queue. Before `tercet upgrade`, and in a shard that was ever salvaged, each read asks its holder alone.
+
+### Latency
+
+Tercet lets a steady stream of pipelined writes wait a few milliseconds, so that they share packets and syncs. On a calm
+cluster such a write takes about 12 ms. Beside such a stream, small pipelines can take up to 8 ms longer, as can reads
+that are sent without waiting for earlier replies. For the lowest latency, use a connection that waits for each reply.
+
+### Transactions
+
+`WATCH` takes one more round trip. After it, `EXEC` replies nil if a watched key was written or has expired. It also
+does so if Tercet has lost the watch, because the shard has changed nodes, ten minutes have passed, or its owner holds
+131,072 newer watches. Start again from `WATCH` then, as each library's usual loop does.
+
+### Pipelines
+
+A retry of a refused write must not land behind a later one. So once the gateway has refused a write, it also refuses
+that connection's later writes to the slot. That lasts until the client has read the refusals and paused, for 5 ms or on
+another machine for 50 ms. After an outage it lasts at least 250 ms. A client that never pauses would be refused for
+ever, so after 0.5 s a few of its writes get `-UNCERTAIN ... it was left out`, and service resumes. Those were not run,
+and must not be repeated blindly.
+
+The order holds after `-UNCERTAIN` too. A later read on that connection shows the write, unless it will never be
+applied. Until that is known, `AUTH` is refused, and `RESET` may close the connection.
+
+### The gateway
+
+Each thread has its own clients, its own copy of the map, and one link to each node for each login. A node runs a link's
+commands as it would a direct client's, so a new command needs nothing in the gateway. A link can't be paused for one
+slow client. So each request reserves room for its reply, and a node holds back a larger reply until the gateway asks
+again with more room.
+
+### Threads and rounds
+
+A packet costs as much as dozens of writes, so the gateway tries to fill them. New connections are dealt to all threads,
+and those that pipeline are then gathered on as few as keep up. A thread that becomes full sends them back. A connection
+moves between two commands, and never with a transaction or a watch.
+
+While a stream of writes passes through a thread, clients that don't wait for their replies are served in **rounds**,
+every 4 ms. That adds up to 8 ms to a write. If they only read, their reads also wait at the node until its log's next
+packets leave, so they take about as long as a write, and up to 16 ms more on a backup. Clients that wait for each reply
+are served at once.
+
+A large cluster has many idle links and a large map. So an idle link greets its node only every 8 s, and the gateway
+fetches only the shards that have changed.
+
+### Users
+
+A write also needs the right to read if its reply depends on the value, as with `INCR` or `IFEQ`. A scan is never
+filtered, since a short answer would pass for a whole one. It needs one pattern, such as `~{m1*`, that covers its whole
+range. `SCAN` and `DBSIZE` need every key. `EXEC` needs some right to the keys of its conditions, and for `IFEQ` and
+`IFNE` the right to read.

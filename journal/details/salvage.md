@@ -30,7 +30,7 @@ If there is no such path, the shard refuses writes until a link is mended, or un
 | Part | What it takes |
 |---|---|
 | The log | Every record that a node has of the latest active epoch with any log left, and of that epoch's lineage, also from the segments in `set-aside/`. Intervals that nobody has are marked as lost. |
-| The manifest | The newest that the log or any holder has. It goes on with the later runs that holders have whole, which it finds by [their labels](../../docs/formats.md#tables). |
+| The manifest | The newest that the log or any holder has. It goes on with the later runs that holders have whole, which it finds by [their labels](../../tests/formats/README.md#tables). |
 | A run with a file that no holder can give | The runs that were merged into it, if a holder still has those. |
 | Otherwise, if a log still has its records | Those records, which are replayed. That needs the records of all later runs too. |
 | Otherwise, if only files of large values are gone | The run. The keys that point into those files read as deleted, and all its other keys stay as they were. |
@@ -73,3 +73,16 @@ runs out or they hear of the salvage. They then set those writes aside. An owner
 Before `tercet upgrade` there is no lease, and only that stops them.
 
 The old history also goes on if its nodes return while etcd and the controllers' folders are lost, and every node that knows of the salvage is away.
+
+## From the manual of 0.6.0
+
+These passages are as of cdc41916. Where they differ from the text above, they hold.
+
+### Salvage
+
+The waiver lives only in the leading controller's memory, so an old etcd can't repeat it. Nodes that the salvage went
+without may return with longer logs than any that it saw. So it leaps far ahead in its epoch number, log index and
+manifest version. A node that returns then sets aside what the new history lacks. One that accepts a loss also waits out
+the [owners' lease](../../docs/control.md#the-owners-lease).
+
+The command waits up to a minute for the shards to serve, and says what they still wait for.

@@ -107,3 +107,52 @@ The directory is dropped an hour or two after the last scan across shards.
 | `scan.shard_listed`, `scan.directory_full` | Shards that have entered the directory, and that did not fit. |
 | `scan.rested`, `scan.hold_refused`, `scan.hold_expired`, `scan.pin_expired` | Limits reached on a node. |
 | `scan.refused`, `scan.gave_up` | Scans that ended in an error for overload, or at the deadline. |
+
+## From the manual of 0.6.0
+
+These passages are as of cdc41916. Where they differ from the text above, they hold.
+
+### Scans
+
+One call sees one instant of the data. Its reply is never cut short: you get `LIMIT` rows, all rows or an error. To get
+the next page, give the last key as `AFTER`. A scan behind millions of deleted keys may run out of time and get
+`-OVERLOADED`. The next try skips the deleted keys that it has passed.
+
+### Counting
+
+`COUNTPREFIX prefix` counts the keys that start with `prefix`, at one instant. With `GROUPBY delimiter`, it replies with
+a map of counts, by what lies between the prefix and the next delimiter or the key's end. It reads every key, so the
+time of one scan is enough for some millions, and `scan-rate` is charged for their bytes. Send large counts to
+[backups](../../docs/commands.md#reading-from-backups), where they don't compete with writes.
+
+### Walking all keys
+
+`SCAN cursor [MATCH pattern] [COUNT n] [TYPE string]` returns every key that exists throughout the walk, however long it
+takes. A page may be empty, so go on until the cursor is 0. `COUNT` is 100 by default, and at most 10,000. A cursor is
+below 2^53, and works on any connection. A pattern that starts with a whole `{tag}` reads only one shard.
+
+Keep a walk on one gateway. If the gateway does not know the cursor, as after a restart, some keys come twice. If that
+happens three times in a row, as behind a load balancer, the walk gets an error.
+
+### Scans across shards
+
+1. **Locate.** Each owner says which of its shards may have keys in the range. It keeps a sorted directory of its tags
+   for that, which it fills from the [lists in its tables](../../tests/formats/README.md#tables).
+2. **Cut.** Each owner pins those shards, and puts off commits that write in the range, for at most 80 ms.
+3. **Check.** Once all have cut, each owner confirms its epochs, and says whether a write in the range has committed
+   meanwhile.
+4. **Fetch.** The pinned rows are read and merged, in steps of bounded size.
+
+If every check passes, no shard's part of the range changed between its cut and the last cut. So together they show that
+moment. If a shard has changed its epoch meanwhile, its next owner must confirm that too. If a check fails, the scan
+starts again. A snapshot of the archive uses the same cut.
+
+While no epoch changes, a range of a few tags takes two round trips. Owners cut as they locate, and begin to read at
+once. Each also names **witnesses**, members of its logs whom the gathering node asks beside the check.
+
+A scan waits up to 4 s for such a next owner, and holds no writes meanwhile. But a shard that was sealed with a write in
+the range under way fails every check until it serves again. So if moves have held such a scan up for half a second, the
+controller puts off the moves that can wait, for at most 4 s, and hurries the others.
+
+While a new owner replays a shard's log, a scan reads that shard on a backup. Gateways send these scans to the nodes of
+four fixed shards, since a node that gathers one keeps links to every owner.

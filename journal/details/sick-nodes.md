@@ -162,3 +162,44 @@ This has default settings, four write nodes, two merge nodes and two backups. Th
 - A stutter of under about 50 ms stays in clients' waits for as long as it lasts.
 - A node that is cut off twice within 20 s, or from most of its peers but not all, is named `slow-link`, and gets its shards back by steps.
 - A link that floods within a second may pass for an outage until 4 s after its node is back.
+
+## From the manual of 0.6.0
+
+These passages are as of cdc41916. Where they differ from the text above, they hold.
+
+### A node is slow or sick
+
+A node that runs but works badly would hold up all its shards. So status names it with the cause, and the controller may
+move its work to other nodes.
+
+| Cause | Meaning |
+|---|---|
+| `hung-disk`, `failing-disk` | Its disk does not answer, or returns errors. |
+| `wrong-address` | It can't be reached at its `--advertise` address. |
+| `slow-cpu`, `slow-link`, `slow-disk` | It is several times slower than the others of its role. |
+| `trailing-log`, `slow-merges` | It can't keep up with the log, or with hand-offs. |
+| `broken-link` | It can't reach another node of one of its shards. |
+
+A node that can't work loses its duties at once. But moving shards loads the other nodes, so a slow one loses them only
+if clients wait for it for over 100 ms, and load is not the cause. Its `relief` in `t status --json` says what was
+decided:
+
+| `relief` | The node keeps its duties because |
+|---|---|
+| `busy` | Its load may explain the delay. |
+| `indispensable` | Less than half of its role would be left. |
+| `no-harm`, `too-brief` | Clients do not wait long, or have not done so for long. |
+| `not-its-fault` | Its clients wait for something else. |
+| `awaits-trial`, `futile` | Another node's relief has yet to help, or did not help. |
+| `relieved` | It does not keep them. |
+
+Mend the cause, or remove the node. Once it is well, it gets its work back in steps, which can take ten minutes after a
+relapse.
+
+A pipeline waits for the slowest owner, so a machine that is weak for most of 20 s loses all its shards and votes. This
+befalls one machine in eight, and none if the rest would be over 90% busy. A merge node is only named. There are two
+signs:
+
+- Its hypervisor steals 40% of its CPU time (`stolen_percent`). Its work returns 30 s after that ends.
+- Its write nodes are a little slow, and clients wait for over 100 ms. Only load shows that, so they get nothing back for
+  4 minutes, then 16, then an hour. Restart them to end the wait.

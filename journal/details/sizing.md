@@ -116,3 +116,39 @@ The figures are from a few runs on a busy machine. [Overload](overload.md) says 
 | A purge moves one file at a time, and writes wait or are refused | A holder's disk is within one table or value file of counting as full | Add room first |
 | `tercet snapshot create` keeps trying | Writes flow, and some owner takes over 80 ms to answer | Take it at a quieter time, or export a second with `--at` |
 | The Redis exporter's count of keys lags | A write node has many millions of keys, and counts 100,000 a second | Read `INFO keycount` for the count's age, or use `DBSIZE` |
+
+## From the manual of 0.6.0
+
+These passages are as of cdc41916. Where they differ from the text above, they hold.
+
+### What a write costs
+
+*History* was measured over [three turnovers of eight shards](../slice-of-0.6.0.md), and *state*
+[on an early release](sizing.md). By a model, blocks that all expire cost a fifth less, and blocks
+that are all overwritten at random a third more. `benchmarks/unit_costs.sh` measures your machines, and
+[Benchmarks](../../docs/benchmarks.md#results) has the CPU of a write.
+
+### From costs to machines
+
+An [archive](../../docs/archive.md) takes the compressed log of all that it keeps, and copies of the data as bases. For this example
+that is about 200 TB for one day, by arithmetic.
+
+### What limits each role
+
+**A write node is limited by its one event loop.** Run
+[several on a large machine](../../docs/deployment.md#several-nodes-on-a-machine), and leave each enough slack to take its part of
+a failed node's load. A write costs more on a lightly loaded node, whose batches are small, so prefer a few busy nodes
+to many idle ones. Likewise, a gateway that many programs share costs less than one for each.
+
+### Where it is slow
+
+| What happens | What helps |
+|---|---|
+| Near capacity, a failover or a new write node delays requests for seconds. | Leave slack, and add nodes early. |
+| Requests through a gateway wait for up to 12 s at the start of a surge, before any is refused. | Allow for that in [timeouts](../../docs/clients.md#timeouts). |
+| Many exports, or large pages of scans across shards, slow the writes. | Send them to backups, or give their users a [scan rate](../../docs/security.md#users). |
+| Replies keep their order, so a slow scan or a cold read holds up its connection. | Give scans connections of their own. |
+| After a crash of all nodes, reads wait while large memtables are replayed. | Set `memtable_bytes=256MiB` on the write nodes, which costs a few percent of CPU. |
+| A restart with gigabytes of debt takes many seconds. | Lower `debt_limit_bytes`. |
+| Large values that are overwritten at random cause many disk writes. | Raise `garbage_percent`. |
+| `tercet snapshot create` keeps trying while some owner takes over 80 ms to answer. | Take it at a quieter time, or export a second with `--at`. |

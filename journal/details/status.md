@@ -101,3 +101,52 @@ come in spells, so it keeps those for up to a minute after the last. It names th
 | Debt builds up, or commits are slow, while syncs or round trips are slow | Faster disks, or a look at the network. More nodes would wait as long |
 
 It never advises more nodes when those at their limit have one shard each, or when their peers are taking over.
+
+## From the manual of 0.6.0
+
+These passages are as of cdc41916. Where they differ from the text above, they hold.
+
+### Reading status
+
+For scripts, these are the main fields of `tercet status --json`. The journal has
+[all of them](status.md).
+
+| Field | Meaning |
+|---|---|
+| `healthy`, `not_healthy_because` | Whether the cluster is healthy, and why not. |
+| `degraded`, `troubles` | What needs mending, each with its `kind`, `subject`, `cause` and `text`. |
+| `shards.serving`, `shards.fully_copied` | How many of `shards.total` serve, and have all their copies. |
+| `shards.single_copy`, `shards.single_zone` | How many are not known to be on two machines, or in two zones. |
+| `shards.zone_exposed` | How many the loss of one zone could stop. It is 0 if no node names a zone. |
+| `stuck_shards` | What each stuck shard is `waiting_for`, and whether a salvage `may_lose_writes`. |
+| `bottleneck`, `add_role` | What limits the cluster, and the role to add. |
+| `sizing` | `write_nodes_needed` for the present load, the nodes that are short of memory in `tops_spill_on`, and `advice`. |
+| `copies` | The progress of each node that is catching up. |
+| `hottest_shards`, `hottest_tags` | The ten busiest. |
+| `nodes`, `gateways` | Each one's state, load and release. |
+| `version`, `attainable_version` | The cluster's format version, and what `tercet upgrade` would raise it to. |
+| `archive`, `restore` | The lag of the archive, or of a standby cluster. |
+
+### Prometheus
+
+For Grafana, import `/usr/share/tercet/dashboard.json`. Each `/metrics` page describes all of its series. These are the
+main ones, and only the leading controller has those of the cluster:
+
+| Question | Series |
+|---|---|
+| Does it serve? | `tercet_cluster_healthy`, `tercet_cluster_shards_serving` |
+| How busy is it? | `tercet_cluster_writes_per_second`, `tercet_cluster_reads_per_second` |
+| How fast is it? | `tercet_cluster_commit_p99_seconds`, `tercet_command_duration_seconds` |
+| Does it keep up? | `tercet_cluster_debt_ratio`, `tercet_cluster_refused_writes_per_second` |
+| Which role needs a node? | `tercet_cluster_add_role`, which is 1 for that `role`, and 0 again once the load and its backlog have gone |
+| Do the copies keep up? | `tercet_cluster_backup_lag_seconds`, `tercet_cluster_archive_lag_seconds` |
+| Is there room? | `tercet_cluster_disk_free_ratio` |
+| Who sends what? | `tercet_commands_total`, by `command` and `user` |
+| Are repeats being refused? | `tercet_gateway_fenced_writes_total` |
+| Why are shards handed over early? | `tercet_events_total`, where `event` is `write.handed_over_for_REASON` |
+
+A command counts at its gateway and again at its node, so don't add the two.
+
+### The Redis exporter
+
+`INFO keycount` gives the age of the estimated count of keys.

@@ -124,3 +124,29 @@ only some of the machines, so the first time needs most of the highest number th
 A relative expiry then gets `-CLUSTERDOWN`. So does a command that meets a key whose deadline has passed by any clock that the node hears, or any key with a deadline if it hears fewer than half. Other keys are served.
 `tercet confirm-time` lets the machines that are up decide.
 A key that is deleted meanwhile, before `tercet upgrade`, keeps its version until it is written again, and `time.deadline_left_open` counts it.
+
+## From the manual of 0.6.0
+
+These passages are as of cdc41916. Where they differ from the text above, they hold.
+
+### The cluster's clock
+
+Boot clocks can fail too, when a virtual machine is paused or a daemon slews them. So a write that sets an expiry first
+has another machine confirm its owner's time. A node whose steady time strays from most others takes theirs. One that is
+cut off from most machines widens its uncertainty as time passes.
+
+After a power cut, all wall clocks may be wrong alike. So a clock that a time daemon kept before has no vote until it is
+synced again, or five minutes have passed.
+
+### A time in doubt
+
+| Cause | A key that is due by one time and not by the other |
+|---|---|
+| Most clocks step ahead by over 2 s. | Is served, since the boot clocks show that it is live. |
+| They step back by over 2 s, or are split evenly. | Gets `-CLUSTERDOWN`. |
+| The owner has been cut off from most machines for 24 s. | Gets `-CLUSTERDOWN`. |
+| The cluster starts over a day ahead of the time that it last saved. | Gets `-CLUSTERDOWN`. |
+| It starts behind that time. | Gets `-CLUSTERDOWN`, as does every key with an expiry. |
+
+A relative expiry or a `TTL` is refused if the doubt is over a thousandth of it. So a step of a minute refuses a lock of
+30 s, but not a reading that lasts a day. Keys with no expiry are always served.

@@ -114,3 +114,16 @@ to it. When the whole cluster restarts, each shard goes back to its old owner an
 | A run's file is missing or short, as after a power cut | The older runs are used, and the rest is replayed |
 | A file fails a checksum when it is read | The top is made again from the log |
 | A [salvage](log.md#salvage) has changed the log that the runs came from | They are dropped |
+
+## From the manual of 0.6.0
+
+These passages are as of cdc41916. Where they differ from the text above, they hold.
+
+### The top
+
+A read pins the top at one log position, so later writes and hand-offs don't change its answer. The **row cache** keeps
+what the deep levels said of keys. Any later write is found in the top first, so cached rows stay right until `covered`
+moves. An owner then keeps each row that the hand-off did not write, if it is read again before the next one. A cached
+row may have 4 KiB, and up to 36 KiB in a larger cache.
+
+A restart keeps the local runs that it finds whole, and replays the log behind them.

@@ -73,3 +73,12 @@ until it has been copied to another. A holder of the second zone still keeps the
 Restart the nodes with `--zone`, one at a time, and wait for `healthy` after each. Votes move within seconds. Files move as they
 do to a new backup, at `copy_bytes_per_second`, and the old holders keep theirs until the copy is whole. The cluster is ready when
 it is `healthy` and `zone_exposed` is 0. `tercet local up --zones N` does these restarts for a local cluster that runs.
+
+## From the manual of 0.6.0
+
+These passages are as of cdc41916. Where they differ from the text above, they hold.
+
+### Machines and zones
+
+To give zones to a running cluster, restart its nodes with `--zone`, one at a time. It is ready when it is healthy and
+`zone_exposed` in `t status --json` is 0.

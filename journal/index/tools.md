@@ -18,6 +18,7 @@ of the code.
 
 | Page | Kind | State |
 |---|---|---|
+| [A newcomer's first hour](../newcomer.md) | check | current |
 | [The work after 0.4.0 that was set aside](../after-0.4.0.md) | decision | set aside, and ported in part |
 | [Export and import are clients, with two commands of their own](../export-and-import.md) | decision | current |
 | [Finding who is behind a load](../finding-the-cause.md) | decision | current |

@@ -16,6 +16,7 @@ import redis
 from ops.machines import blocks
 from ops.test_archive import ROWS, folder, load, refusal, small_cluster  # noqa: F401
 from ops.test_archive_s3 import archiving
+from ops.watch import ROOT
 from support.cluster import TERCET, Cluster, reserve_ports, wait_until
 from support.feed import changes, feed
 from support.mock_s3 import error
@@ -26,8 +27,8 @@ def manual(heading, cluster, port):
     """Runs that part of the manual, and kills all that it has started on leaving."""
     path = f"{Path(TERCET).parent}:{Path(sys.executable).parent}:{os.environ['PATH']}"
     environment = {**os.environ, "PATH": path, "FEED_PORT": str(port), "GATEWAY_PORT": str(cluster.port)}
-    with subprocess.Popen(["bash", "-euc", "\n".join(blocks("feed.md", heading))], start_new_session=True,
-                          env=environment) as shell:
+    script = "\n".join(blocks("feed.md", heading)).replace("/usr/share/tercet", str(ROOT / "packaging"))
+    with subprocess.Popen(["bash", "-euc", script], start_new_session=True, env=environment) as shell:
         try:
             yield shell
         finally:

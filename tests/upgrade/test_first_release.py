@@ -41,7 +41,7 @@ def test_the_runbooks_steps_bring_the_first_release_to_the_newest_version(tmp_pa
     runbook = (Path(__file__).parents[2] / "docs/runbook.md").read_text()
     section = runbook.partition("## Upgrade with a stop")[2].partition("\n## ")[0]
     with unpack("0.1.0", "stopped", tmp_path) as cluster:
-        for command in re.findall(r"^\d\. Run `tercet (.*?)`", section, re.MULTILINE):
+        for command in re.findall(r"^\d\. Run `t (.*?)`", section, re.MULTILINE):
             cluster.run(*command.split())
         assert "tercet upgrade" not in cluster.run("status").stdout and cluster.status()["version"] > 4
 

@@ -224,6 +224,8 @@ void Follower::OnFetched(const std::vector<Record>& records) {
   Advance();
 }
 
+// From here on this member stores and acknowledges nothing more of its epoch, which is what keeps a deposed owner from
+// committing. log/protocol/succession.h has the whole argument.
 void Follower::Seal(Epoch by) {
   if (sealed()) return;
   TERCET_CHECK(by > epoch_);
