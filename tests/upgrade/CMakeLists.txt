@@ -6,7 +6,7 @@ foreach(release 0.1.0 0.2.0 0.4.0)
   endforeach()
 endforeach()
 
-add_executable(upgrade_test first_release_test.cc version_test.cc)
+add_executable(upgrade_test first_release_test.cc fourth_version_test.cc version_test.cc)
 target_compile_definitions(upgrade_test PRIVATE STORED_CLUSTERS="${CMAKE_CURRENT_BINARY_DIR}")
 target_link_libraries(upgrade_test PRIVATE whole_harness GTest::gmock_main)
 gtest_discover_tests(upgrade_test TEST_PREFIX upgrade. DISCOVERY_MODE PRE_TEST)

@@ -5,7 +5,9 @@
 #include <fstream>
 
 #include "peer/handshake.h"
+#include "shard/common/shard_clock.h"
 #include "whole/harness/archive_script.h"
+#include "whole/harness/disks.h"
 #include "whole/harness/nemesis.h"
 #include "whole/harness/script.h"
 
@@ -320,6 +322,32 @@ TEST_P(FromVersion2, ClocksThatLeapEndNoDeadlineThatWasSetByTheTimeOfDay) {
   ExpectEveryValueRight();
   world_.RunFor(30s);
   ExpectEveryVersionRight();
+}
+
+// Such a deadline is a time of day, and only the measured time now ends it. A week is too long to simulate, so this
+// shows that each shard measures on from that day, and logs its time with no write to prompt it.
+TEST_P(FromVersion2, ADeadlineThatWasSetByTheTimeOfDayIsAWeekOffAtMostAndDrawsNearer) {
+  const auto times_left = [this] {
+    world_.RunFor(2 * ShardClock::kLongestUnlogged);
+    std::map<ShardId, Duration> left;
+    for (ShardId shard = 0; shard < cluster_.Status().value().at("shards").at("total"); ++shard) {
+      const Manifest manifest = NewestManifest(cluster_, shard);
+      UnixMs last = 0;
+      for (const RunInfo& run : manifest.runs) last = std::max(last, run.forget_by);
+      if (last != 0) left[shard] = std::chrono::milliseconds(last - manifest.time);
+    }
+    return left;
+  };
+  StartAll();
+  ExpectEveryValueRight();
+  const std::map<ShardId, Duration> before = times_left();
+  const std::map<ShardId, Duration> after = times_left();
+  ASSERT_FALSE(before.empty());
+  for (const auto& [shard, left] : before) {
+    EXPECT_GT(left, 0s) << shard;
+    EXPECT_LT(left, 7 * 24h + 1h) << shard;
+    EXPECT_LE(after.at(shard), left - ShardClock::kLongestUnlogged / 2) << shard;
+  }
 }
 
 TEST_P(FromVersion2, ALeaseBindsItsOwners) {
