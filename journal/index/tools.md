@@ -36,12 +36,6 @@ of the code.
 | [The load generator](../details/load-generator.md) | reference | as of 016d6a7b |
 | [The full notes of releases 0.1.0 to 0.5.0](../details/releases.md) | reference | as of 016d6a7b |
 
-## Bugs that are not wholly fixed
-
-| Bug | State |
-|---|---|
-| [RK1, RK2. Later writes that a rollback can't see](../bugs/RK1-RK2-later-writes-that-a-rollback-cannot-see.md) | open |
-
 ## Fixed bugs
 
 | Bug |
@@ -57,6 +51,7 @@ of the code.
 | [`tercet local up --set` succeeded without making the setting](../bugs/OP5-local-up-ignored-a-setting.md) |
 | [R6. `tercet bench` destroyed real values that its sample missed](../bugs/R6-the-bench-overwrote-real-values.md) |
 | [RI1. An import took a replica that had lost its primary](../bugs/RI1-an-import-took-a-stale-replica.md) |
+| [RK1, RK2. Later writes that a rollback can't see](../bugs/RK1-RK2-later-writes-that-a-rollback-cannot-see.md) |
 | [`cluster.sh up` created an empty cluster on hosts with a past](../bugs/TO14-the-script-created-a-second-cluster.md) |
 | [A finished export went back to the last one in a power cut](../bugs/TO9-an-export-vanished-in-a-power-cut.md) |
 | [UO6. A repeated flag silently dropped all but its last value](../bugs/UO6-a-repeated-flag-dropped-a-value.md) |

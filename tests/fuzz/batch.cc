@@ -41,7 +41,9 @@ Seeds MakeSeeds() {
   std::string batch;
   for (const auto& [key, cell] : Meters(0, 2)) AppendMutation(batch, {key, cell.value, cell.version}, kLarge);
   AppendMutation(batch, {"gone", std::nullopt, 7, 1000}, kLarge);
-  return {batch, EncodeStamps({900, 800, 700}) + batch};
+  Buffer no_op;
+  AppendNoOp(no_op, {"{m}a", "{m}b"});
+  return {batch, EncodeStamps({900, 800, 700}).append(no_op.view()) + batch};
 }
 
 }  // namespace

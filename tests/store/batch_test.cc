@@ -50,6 +50,24 @@ TEST(Batch, HasTheBytesThatTheManualGives) {
   EXPECT_EQ(seen, "129,a,,b");
 }
 
+TEST(Batch, OnlyAWalkThatAsksForNoOpsSeesThem) {
+  using namespace std::string_literals;
+  Buffer batch;
+  AppendNoOp(batch, {"k"});
+  AppendNoOp(batch, {"a", "bc"});
+  EXPECT_EQ(batch.view(), "\3\0\1\0k"s + "\3\0\1\2abc"s);
+  EXPECT_FALSE(TryVisitBatch(batch.view().substr(0, batch.size() - 1), kSkipStamps, [](const Entry&) {}));
+  AppendMutation(batch, {"e", "v"}, kLarge);
+
+  std::string seen;
+  VisitBatch(
+      batch.view(), [&](const ShardTime&) { seen += '?'; }, [&](const Entry& entry) { seen += entry.key; });
+  std::string_view rest = batch.view();
+  TakeStamps(rest, [&](const NoOp& no_op) { (((seen += ',') += no_op.key) += '-') += no_op.end; });
+  EXPECT_EQ(seen, "e,k-,a-bc");
+  EXPECT_EQ(FirstEntry(rest).key, "e");
+}
+
 TEST(Batch, AWalkNeverPassesOverAnItemOfAnUnknownKind) {
   std::string batch;
   AppendMutation(batch, {"a", "v"}, kLarge);
