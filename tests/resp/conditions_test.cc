@@ -68,6 +68,13 @@ TEST_F(Conditions, TheyHoldBesideAWatch) {
   EXPECT_EQ(Exec("XX {k}w"), "[+OK]");
 }
 
+TEST_F(Conditions, AMalformedOneEndsTheWatches) {
+  client.Call("WATCH {k}w");
+  Connect().Call("SET {k}w v");
+  EXPECT_THAT(Exec("x"), StartsWith("-EXECABORT"));
+  EXPECT_EQ(Exec(""), "[+OK]");
+}
+
 TEST_F(Conditions, ATransactionThatOnlyReadsStaysARead) {
   backend.Put("k", "v");
   EXPECT_THAT(client.Pipeline({"MULTI", "GET k", "EXEC IFEQ k v", "MULTI", "EXEC XX k", "MULTI", "PING", "EXEC NX k"}),
