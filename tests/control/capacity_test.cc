@@ -153,6 +153,69 @@ TEST_F(Capacity, SharesAreEvenWhileDisksAreEmptyAndFollowTheirRoomAsTheyFill) {
   EXPECT_EQ(Has(small, Duty::kMerger), kShards / 4);
 }
 
+// Three merge nodes have 80 shards of 1 GiB each, and room for 200.
+class Room : public Capacity {
+ protected:
+  Room() {
+    BuildApart(3);
+    fleet->NoteShardBytes(kGiB);
+    for (ShardId shard = 0; shard < kShards; ++shard) fleet->NoteBytesOf(shard, kGiB);
+    for (size_t i = 0; i < 3; ++i) Set(Nth(Role::kMerge, i), &Condition::room_bytes, 200 * kGiB);
+    first = Nth(Role::kMerge, 0);
+  }
+
+  void NoteFiles(ShardId shard, const std::vector<Process>& whole, std::vector<NodeId> unreleased) {
+    fleet->NoteFiles(shard, {whole, fleet->placement(shard)->Holders(), std::move(unreleased), true});
+  }
+
+  NodeId first{};
+};
+
+TEST_F(Room, ANewlyFullHolderLosesOnlyTheShardsThatDoNotFit) {
+  Set(first, &Condition::disk_full, true);
+  Set(first, &Condition::newly_full, true);
+  EXPECT_EQ(Settle(), 0);
+  Set(first, &Condition::room_bytes, 71 * kGiB);
+  Settle();
+  EXPECT_EQ(Has(first, Duty::kMerger), 70);
+  Set(first, &Condition::newly_full, false);
+  Settle();
+  EXPECT_EQ(Has(first, Duty::kMerger), 0);
+}
+
+TEST_F(Room, FilesThatAHolderMustStillKeepCountUntilItIsReleased) {
+  const NodeId added = Join(Role::kMerge);
+  Set(added, &Condition::room_bytes, 100 * kGiB);
+  for (ShardId shard = 0; shard < 80; ++shard) NoteFiles(shard, fleet->placement(shard)->Holders(), {added});
+  EXPECT_TRUE(fleet->HasSpaceNow(fleet->Of(added), 0));
+  EXPECT_FALSE(fleet->HasSpaceNow(fleet->Of(added), 80));
+  Settle();
+  ASSERT_GT(Has(added, Duty::kMerger), 0);
+  EXPECT_LT(*fleet->Of(added).shards(Duty::kMerger).rbegin(), 80);
+
+  const uint64_t version = fleet->version();
+  for (ShardId shard = 0; shard < 80; ++shard) NoteFiles(shard, fleet->placement(shard)->Holders(), {});
+  EXPECT_GT(fleet->version(), version);
+  EXPECT_TRUE(fleet->HasSpaceNow(fleet->Of(added), 80));
+}
+
+TEST_F(Room, ShardsThatCanNeverArriveLeaveThoughNoneSettles) {
+  for (const ShardId shard : fleet->Of(first).shards(Duty::kMerger))
+    NoteFiles(shard, fleet->placement(shard)->backups, {});
+  Set(first, &Condition::room_bytes, 81 * kGiB);
+  EXPECT_EQ(BalanceUnsettled(), 0);
+  Set(first, &Condition::room_bytes, 51 * kGiB);
+  EXPECT_EQ(BalanceUnsettled(), 30);
+}
+
+TEST_F(Room, ADipMovesNothing) {
+  Set(first, &Condition::usual_room_bytes, 200 * kGiB);
+  Set(first, &Condition::room_bytes, 150 * kGiB);
+  EXPECT_EQ(Settle(), 0);
+  Set(first, &Condition::usual_room_bytes, 150 * kGiB);
+  EXPECT_GT(Settle(), 0);
+}
+
 TEST_F(Capacity, TheSwingOfGarbageMovesNothing) {
   BuildApart(2);
   Set(Nth(Role::kMerge, 0), &Condition::room_bytes, 400 * kGiB);

@@ -1,4 +1,4 @@
-"""Runs the cases of outages_test.cc, disks_test.cc, holders_test.cc and load_test.cc."""
+"""Runs the cases of outages_test.cc, disks_test.cc and load_test.cc."""
 
 from known.marks import known
 from known.test_simulated import simulate_with_control
@@ -42,13 +42,3 @@ def test_many_shards_on_tiny_disks_serve_reads_after_a_power_cut():
 @known("H5", seconds=1, strict=True)
 def test_a_leader_that_lacks_the_heir_makes_way_for_one_that_lacks_more():
     simulate_with_control("TheLeaderLacksTheHeirAndTheOthersLackTwoIdleNodes")
-
-
-@known("RM1", seconds=12, strict=True)
-def test_a_wave_of_merges_leaves_most_shards_fully_copied():
-    simulate_with_control("AWaveOfMergesFillsDisksForAMoment")
-
-
-@known("RM1", seconds=8, strict=True)
-def test_a_restart_of_all_gives_no_holder_more_shards_than_fit():
-    simulate_with_control("AllRestartAndTheLeadersDialsHangAtFirst")

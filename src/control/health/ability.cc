@@ -11,6 +11,8 @@ namespace {
 
 // A disk near its limit is full and not full by turns.
 constexpr Duration kFullProbation = 3s;
+// Several merges of a large shard. What fills a disk for longer is unlikely to go by itself.
+constexpr Duration kLongestPassingFullness = 2min;
 constexpr Duration kLongestStallProbation = 1min;
 
 }  // namespace
@@ -46,7 +48,15 @@ void CheckAbility(const Patient& patient, Duration usual_disk_wait, bool choked,
   if (std::max(room, diagnosis.room_bytes) - std::min(room, diagnosis.room_bytes) > diagnosis.room_bytes / 10) {
     diagnosis.room_bytes = room;
   }
+  if (diagnosis.room_bytes >= diagnosis.usual_room_bytes || now - chart.usual_room_at > kLongestPassingFullness) {
+    diagnosis.usual_room_bytes = diagnosis.room_bytes;
+    chart.usual_room_at = now;
+  }
+  if (!diagnosis.disk_full) chart.full_since = now;
   diagnosis.disk_full = now < chart.full_until;
+  // Files that are to go can't explain a disk that has no room at all, or far more than it holds.
+  const bool by_files = room > 1 && node.report.deep.deep_bytes >= room / 2;
+  diagnosis.newly_full = diagnosis.disk_full && by_files && now - chart.full_since < kLongestPassingFullness;
   diagnosis.stalled = now < chart.stalled_until || !node.record.address_fault.empty();
   chart.stalled_since = diagnosis.stalled ? chart.stalled_since.value_or(now) : std::optional<Instant>();
 }

@@ -18,6 +18,11 @@ constexpr Duration kRecheckGapPerNode = 25ms;
 constexpr Duration kRetryAfter = 1s;
 // For a node that may have duties, which a few lost packets must not take from it.
 constexpr uint32_t kMissesToBlame = 3;
+// A holder that is blamed loses its files. If one in so many misses, the fault is more likely the leader's, and the
+// rest could not take their files anyway. Links that are truly broken show by themselves.
+constexpr size_t kHoldersPerMiss = 4;
+constexpr size_t kFewestCommonMisses = 3;
+constexpr Duration kExcusedFor = kMissesToBlame * (kDialTimeout + kRetryAfter);
 constexpr Duration kForgetAfter = 1min;
 
 }  // namespace
@@ -54,7 +59,9 @@ void AddressCheck::Release(const NodeInfo& info) {
 void AddressCheck::OnReport(const Node& node) {
   Trial& trial = TrialOf(node.info());
   if (const auto failure = std::exchange(trial.failure, std::nullopt)) {
-    if (++trial.misses >= kMissesToBlame || trial.newcomer) roster_.SetAddressFault(node.id(), *failure);
+    missed_ = true;
+    const bool excused = node.info().role != Role::kWrite && runtime_.Now() < holders_excused_until_;
+    if ((++trial.misses >= kMissesToBlame && !excused) || trial.newcomer) roster_.SetAddressFault(node.id(), *failure);
   } else if (trial.ended_at && trial.misses == 0) {
     roster_.SetAddressFault(node.id(), "");
   }
@@ -70,9 +77,22 @@ bool AddressCheck::Fails(const Node& node) const {
   return !node.record.address_fault.empty() || (trial != trials_.end() && trial->second.misses + 1 >= kMissesToBlame);
 }
 
+bool AddressCheck::ManyHoldersMiss() const {
+  size_t holders = 0;
+  size_t missing = 0;
+  for (const auto& [id, node] : roster_.nodes()) {
+    const auto trial = trials_.find(node.info().process);
+    if (node.info().role == Role::kWrite || trial == trials_.end()) continue;
+    ++holders;
+    missing += trial->second.misses > 0 && node.record.address_fault.empty() ? 1 : 0;
+  }
+  return missing >= kFewestCommonMisses && missing * kHoldersPerMiss > holders;
+}
+
 void AddressCheck::Tick() {
   const Instant now = runtime_.Now();
   rechecks_left_ = kRechecksPerTick;
+  if (std::exchange(missed_, false) && ManyHoldersMiss()) holders_excused_until_ = now + kExcusedFor;
   if (now < sweep_at_) return;
   sweep_at_ = now + kForgetAfter;
   std::erase_if(trials_, [now](const auto& entry) { return now - entry.second.needed_at > kForgetAfter; });

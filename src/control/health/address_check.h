@@ -37,6 +37,7 @@ class AddressCheck {
   };
 
   Trial& TrialOf(const NodeInfo& info);
+  bool ManyHoldersMiss() const;
   void Release(const NodeInfo& info);
   void Dial(const NodeInfo& info, Trial& trial);
 
@@ -46,6 +47,8 @@ class AddressCheck {
   std::map<Process, Trial> trials_;
   size_t dialling_ = 0;
   size_t rechecks_left_ = 0;  // In this tick.
+  bool missed_ = false;       // Some dial has, in this tick.
+  Instant holders_excused_until_;
   Instant sweep_at_;
   Lifetime life_;
 };

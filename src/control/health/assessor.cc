@@ -42,6 +42,7 @@ Condition Assessor::Assess(const Node& node) const {
           .draining = node.record.draining,
           .leaving = node.report.leaving,
           .disk_full = diagnosis.disk_full,
+          .newly_full = diagnosis.newly_full,
           .shaky = runtime_.Now() < finding.shaky_until || slow_node_detector_.Unproven(node),
           .just_back = node.info().role == Role::kMerge &&
                        runtime_.Now() < std::max(finding.since, finding.shaky_until) + kShardsReturnWithin,
@@ -50,6 +51,7 @@ Condition Assessor::Assess(const Node& node) const {
           .capacity = diagnosis.capacity,
           .file_capacity = diagnosis.file_capacity,
           .room_bytes = diagnosis.room_bytes,
+          .usual_room_bytes = diagnosis.usual_room_bytes,
           .unreachable = finding.unreachable,
           .blameless = !finding.unreachable.empty() && std::ranges::all_of(finding.unreachable, at_fault),
           .files_left = node.report.files_left};

@@ -48,6 +48,8 @@ struct Chart {
   Instant gaining_until;
   std::optional<Instant> stalled_since;
   Instant stalled_until;
+  Instant usual_room_at;  // When it last had that much.
+  Instant full_since;
   Instant full_until;
   Instant trailing_until;
   Instant probation_until;

@@ -18,10 +18,12 @@ struct Diagnosis {
   bool explains_silence = false;  // It holds even if the node seems down, as one behind a flooded link does.
   // As in Condition.
   bool disk_full = false;
+  bool newly_full = false;
   bool stalled = false;
   double capacity = 1;
   double file_capacity = 1;
   uint64_t room_bytes = 0;
+  uint64_t usual_room_bytes = 0;
   Symptoms symptoms;
   uint64_t trial_bytes_per_second = 0;  // See LinkTrial. Zero for none.
   Relief relief = Relief::kSound;

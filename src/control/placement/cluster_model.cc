@@ -41,7 +41,8 @@ ClusterModel::ClusterModel(const ClusterModel& other)
       version_(other.version_),
       shard_bytes_(other.shard_bytes_),
       standbys_(other.standbys_),
-      shards_(other.shards_) {
+      shards_(other.shards_),
+      kept_(other.kept_) {
   for (const auto& [id, original] : other.workers_) {
     const Worker& worker = workers_[id] = original;
     List(worker, true);
@@ -134,6 +135,7 @@ bool ClusterModel::NoteFiles(ShardId shard, Files files) {
   }
   // A new leader never saw who was, but somebody must have been.
   if (files.roll_called && state.once_whole.empty()) state.once_whole = files.unreleased;
+  NoteKeepers(shard, files);
   state.files = std::move(files);
   std::erase_if(state.tried, [&](const Process& holder) {
     return !WasWhole(shard, holder.node) || IsWhole(shard, holder) || !Runs(holder);
@@ -147,6 +149,23 @@ bool ClusterModel::NoteFiles(ShardId shard, Files files) {
   const auto may_go = [&](NodeId node) { return drains(node) || !Of(node).alive(); };
   return state.placement && (state.placement->backups.size() > backup_copies_ ||
                              std::ranges::any_of(state.placement->Holders(), may_go, &Process::node));
+}
+
+void ClusterModel::NoteKeepers(ShardId shard, const Files& next) {
+  const auto keepers = [](const Files& files) {
+    std::vector<NodeId> nodes = files.unreleased;
+    for (const Process& holder : files.holders) nodes.push_back(holder.node);
+    return nodes;
+  };
+  const std::vector<NodeId> staying = keepers(next);
+  for (const NodeId node : staying) kept_[node].insert(shard);
+  for (const NodeId node : keepers(shards_[shard].files)) {
+    if (Contains(staying, node)) continue;
+    const bool had_space = HasSpaceBesideFormerShards(Of(node));
+    kept_[node].erase(shard);
+    if (kept_[node].empty()) kept_.erase(node);
+    if (!had_space && HasSpaceBesideFormerShards(Of(node))) ++version_;
+  }
 }
 
 void ClusterModel::NoteEmptyDisk(NodeId node) {
@@ -288,13 +307,33 @@ double ClusterModel::AmpleRoom(Role role) const {
 double ClusterModel::Capacity(const Worker& node, Duty duty) const {
   if (!node.syncs()) return 0;
   if (!HoldsFiles(duty)) return node.capacity;
-  const auto room = static_cast<double>(node.room_bytes);
+  const auto room = static_cast<double>(std::max(node.room_bytes, node.usual_room_bytes));
   const double ample = AmpleRoom(node.role);
   return node.file_capacity * (node.room_bytes != 0 && room < ample ? room / ample : 1);
 }
 
-bool ClusterModel::HasSpace(const Worker& node) const {
-  const uint64_t bytes = (node.shards(FileDutyOf(node.role)).size() + 1) * shard_bytes_;
+bool ClusterModel::HasSpace(const Worker& node) const { return HasSpaceBeside(node, 0); }
+
+bool ClusterModel::HasSpaceNow(const Worker& node, ShardId shard) const {
+  return MayHaveFiles(shard, node.id()) ? HasSpace(node) : HasSpaceBesideFormerShards(node);
+}
+
+bool ClusterModel::HasSpaceBesideFormerShards(const Worker& node) const {
+  const auto kept = kept_.find(node.id());
+  if (kept == kept_.end()) return HasSpace(node);
+  if (HasSpaceBeside(node, kept->second.size())) return true;  // Spares the count.
+  const auto has_left = [&given = node.shards(FileDutyOf(node.role))](ShardId id) { return !given.contains(id); };
+  return HasSpaceBeside(node, std::ranges::count_if(kept->second, has_left));
+}
+
+bool ClusterModel::Overloaded(const Worker& node) const {
+  uint64_t bytes = 0;
+  for (const ShardId shard : node.shards(FileDutyOf(node.role))) bytes += shards_[shard].bytes;
+  return node.room_bytes != 0 && bytes >= node.room_bytes;
+}
+
+bool ClusterModel::HasSpaceBeside(const Worker& node, size_t other_shards) const {
+  const uint64_t bytes = (node.shards(FileDutyOf(node.role)).size() + other_shards + 1) * shard_bytes_;
   return node.room_bytes == 0 || static_cast<double>(bytes) <= kMostFill * static_cast<double>(node.room_bytes);
 }
 

@@ -32,6 +32,7 @@ struct Condition {
   bool draining = false;  // False while its drain is suspended.
   bool leaving = false;
   bool disk_full = false;
+  bool newly_full = false;  // Not for longer than merges may need to give room back.
   bool shaky = false;       // It has come and gone of late.
   bool just_back = false;   // A merge node that has come up of late, and may yet get its shards back.
   bool throttling = false;  // Debt slows its writers, so it serves less than is asked of it.
@@ -44,6 +45,7 @@ struct Condition {
   // What its disk has room for in deep files, counting those that it has now. Zero if that is not known. It changes
   // only by a tenth or more.
   uint64_t room_bytes = 0;
+  uint64_t usual_room_bytes = 0;    // The most of late. Shares follow this, since a backup's tops take room by turns.
   std::vector<NodeId> unreachable;  // Nodes that are up, to which its link is broken.
   bool blameless = false;           // There are such nodes, and the fault seems to be theirs.
   std::vector<ShardId> files_left;  // See NodeReport.
@@ -114,6 +116,7 @@ class ClusterModel {
   void Assign(ShardId shard, const Placement& placement);
   // Takes the mean size of a shard's deep files. Merges make that swing, so only its peaks are followed closely.
   void NoteShardBytes(uint64_t bytes);
+  void NoteBytesOf(ShardId shard, uint64_t bytes) { shards_[shard].bytes = bytes; }
 
   // What a shard's owner says of its files.
   struct Files {
@@ -162,6 +165,12 @@ class ClusterModel {
   double Capacity(const Worker& node, Duty duty) const;
   // Whether its disk has room for one more shard's files.
   bool HasSpace(const Worker& node) const;
+  // The same, beside the files that it must still keep of shards that have left it. One of those needs no more room.
+  bool HasSpaceNow(const Worker& node, ShardId shard) const;
+  // Whether the files of the shards that it is given are more than its room.
+  bool Overloaded(const Worker& node) const;
+  // Whether it is full only by files that go without a move: the output of merges, and shards that have left it.
+  bool FullInPassing(const Worker& node) const { return node.newly_full && !node.stalled && !Overloaded(node); }
   // How many shards' files its disk has room for in all, up to one copy of each.
   size_t RoomInShards(const Worker& node) const;
   // How many zones have a node that is alive.
@@ -175,6 +184,9 @@ class ClusterModel {
   bool OnceHeld(ShardId shard, NodeId node) const { return Contains(shards_[shard].former_holders, node); }
   const std::vector<NodeId>& former_holders(ShardId shard) const { return shards_[shard].former_holders; }
   const std::vector<NodeId>& unreleased(ShardId shard) const { return shards_[shard].files.unreleased; }
+  bool MayHaveFiles(ShardId shard, NodeId node) const {
+    return OnceHeld(shard, node) || Contains(unreleased(shard), node);
+  }
   bool HasFiles(ShardId shard) const { return shards_[shard].files.whole.has_value(); }
   // It lost the shard before this leader's time, has been seen down since, and has yet to be released.
   bool KeptWhileAway(ShardId shard, NodeId node) const { return Contains(shards_[shard].kept_while_away, node); }
@@ -195,11 +207,15 @@ class ClusterModel {
     std::vector<NodeId> former_holders;  // The latest last.
     std::vector<NodeId> kept_while_away;
     Files files;
+    uint64_t bytes = 0;          // Of one copy of them.
     std::vector<Process> tried;  // See FellShort.
     std::vector<NodeId> once_whole;
   };
 
   void Count(ShardId shard, const Placement& placement, bool add);
+  void NoteKeepers(ShardId shard, const Files& next);
+  bool HasSpaceBeside(const Worker& node, size_t other_shards) const;
+  bool HasSpaceBesideFormerShards(const Worker& node) const;
 
   void List(const Worker& worker, bool add);
   void Enter(const Worker& worker);
@@ -224,6 +240,7 @@ class ClusterModel {
   NodeTable<Worker> workers_;
   std::array<std::vector<const Worker*>, 3> alive_;
   std::vector<Shard> shards_;
+  std::map<NodeId, std::set<ShardId>> kept_;  // The shards whose files each holder has or gets, as their owners say.
 };
 
 // Whether its owner and enough of its other members run and can sync.

@@ -139,7 +139,7 @@ std::vector<Leveller::Node*> Leveller::Near(ShardId shard) {
 Leveller::Harm Leveller::HarmOf(const Option& option) const {
   const auto& [shard, from, to] = option;
   if (from->load - Weight(shard) < from->band.low || to->load + Weight(shard) > to->band.high) return Harm::kLeavesBand;
-  const bool has_files = HoldsFiles(duty_) && round_.model().OnceHeld(shard, to->worker->id());
+  const bool has_files = HoldsFiles(duty_) && round_.model().MayHaveFiles(shard, to->worker->id());
   return has_files ? Harm::kBringsBackFiles : Harm::kKeepsBands;
 }
 

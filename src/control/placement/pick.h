@@ -45,7 +45,7 @@ const Worker* Pick(const ClusterModel& model, const Vacancy& vacancy, Judge judg
     if (!penalty) continue;
     const auto load = static_cast<double>(node.shards(vacancy.duty).size());
     const double capacity = model.Capacity(node, vacancy.duty);
-    const bool unfit = capacity == 0 || (HoldsFiles(vacancy.duty) && !model.HasSpace(node));
+    const bool unfit = capacity == 0 || (HoldsFiles(vacancy.duty) && !model.HasSpaceNow(node, vacancy.shard));
     const size_t trouble = node.unreachable.size() + (node.shaky ? 1 : 0) + (unfit ? 2 : 0);
     const bool has_files = HoldsFiles(vacancy.duty) && model.OnceHeld(vacancy.shard, node.id());
     const size_t overuse = standby ? std::max<size_t>(owner.BackedBy(node.id()) + 1, standby_share) : 0;

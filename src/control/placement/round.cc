@@ -38,11 +38,19 @@ bool Round::Allows(const Move& move) const {
   const bool returns = readiness_[move.shard] == Readiness::kCopyingFiles && model_.OnceHeld(move.shard, move.to->id());
   // A shard would wait for ever for a node that can't catch up.
   const bool rescue = Rescues(move) && readiness_[move.shard] != Readiness::kChanging;
-  return (Ready(move.shard, move.duty) || returns || rescue) && Suits(move);
+  return (Ready(move.shard, move.duty) || returns || rescue || EndsHopelessCopy(move)) && Suits(move);
+}
+
+bool Round::EndsHopelessCopy(const Move& move) const {
+  return HoldsFiles(move.duty) && readiness_[move.shard] != Readiness::kChanging &&
+         model_.Lacks(move.shard, move.from->process) && model_.Overloaded(*move.from);
 }
 
 bool Round::Suits(const Move& move) const {
   if (!move.to->sound() || move.to == move.from || model_.Capacity(*move.to, move.duty) == 0) return false;
+  // A shard that leaves frees nothing until it has been copied, and it takes with it the merge that would have.
+  if (HoldsFiles(move.duty) && (model_.FullInPassing(*move.from) || !model_.HasSpaceNow(*move.to, move.shard)))
+    return false;
   const Placement& placement = PlacementOf(move.shard);
   const Process& to = move.to->process;
   const MachineId machine = to.machine;
@@ -93,7 +101,9 @@ Placement Round::Wanted(const Move& move) const {
   // A holder keeps its files until all that follow it are whole, so one full disk would keep another from being freed.
   if (HoldsFiles(move.duty) && move.from->disk_full) {
     Placement rest = wanted;
-    std::erase_if(rest.backups, [this](const Process& backup) { return model_.Of(backup.node).disk_full; });
+    std::erase_if(rest.backups, [this](const Process& backup) {
+      return model_.Of(backup.node).disk_full && !model_.FullInPassing(model_.Of(backup.node));
+    });
     if (CountZones(rest.Holders()) > 1) return rest;
   }
   return wanted;

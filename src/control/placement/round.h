@@ -77,6 +77,8 @@ class Round {
  private:
   // The node that gives the duty should have none of it.
   bool Rescues(const Move& move) const { return model_.Capacity(*move.from, move.duty) == 0; }
+  // It has yet to get the shard's files, and has been given more than it has room for.
+  bool EndsHopelessCopy(const Move& move) const;
   Placement Wanted(const Move& move) const;
 
   ClusterModel& model_;

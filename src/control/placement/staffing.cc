@@ -127,7 +127,7 @@ class Staffing {
   }
 
   bool Takes(const Worker& node, Duty duty) const {
-    return node.available() && model_.Capacity(node, duty) > 0 && model_.HasSpace(node);
+    return node.available() && model_.Capacity(node, duty) > 0 && model_.HasSpaceNow(node, shard_);
   }
 
   // For a place that must be filled. A full disk is freed only by merging deletions, so one that was away with the

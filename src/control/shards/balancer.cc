@@ -61,6 +61,7 @@ void Balancer::MeasureShards() {
   uint64_t count = 0;
   for (const Shard& shard : shards_.all()) {
     if (shard.serving() == nullptr) continue;
+    model_.NoteBytesOf(shard.record.shard, shard.serving()->deep_bytes);
     bytes += shard.serving()->deep_bytes;
     ++count;
   }

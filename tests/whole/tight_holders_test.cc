@@ -1,18 +1,15 @@
-// Open bugs of holders that have little room to spare. test_outages.py runs each.
-
-#include <fmt/core.h>
+// Holders that have little room to spare, which moves of files must not use up.
 
 #include <algorithm>
 #include <set>
 
-#include "known/promised.h"
 #include "whole/harness/script.h"
 
-namespace tercet::whole::holders_test {
+namespace tercet::whole::tight_holders_test {
 namespace {
 
 // Each holder has five or six shards. A shard is one table of 1 MiB, which takes 4 s to copy.
-class KnownTightHolders : public Script {
+class TightHolders : public Script {
  protected:
   static constexpr uint32_t kShards = 32;
   static constexpr size_t kKeysPerShard = 128;
@@ -26,7 +23,7 @@ class KnownTightHolders : public Script {
     shape.settings.hand_off_after = 3s;
     return shape;
   }
-  KnownTightHolders() : Script(ThreeZones()) {}
+  TightHolders() : Script(ThreeZones()) {}
 
   void WriteToEachShard(size_t key) {
     for (ShardId shard = 0; shard < kShards; ++shard)
@@ -46,26 +43,25 @@ class KnownTightHolders : public Script {
   }
 };
 
-TEST_F(KnownTightHolders, AWaveOfMergesFillsDisksForAMoment) {
+TEST_F(TightHolders, AWaveOfMergesFillsDisksForAMoment) {
   Load();
-  if (Triggered()) LimitDisks();
+  LimitDisks();
   uint32_t fewest = kShards;
   for (size_t key = 0; key < kKeysPerShard / 2; ++key, world.RunFor(500ms)) {
     WriteToEachShard(key);
     fewest = std::min(fewest, cluster.Status().value().at("shards").at("fully_copied").get<uint32_t>());
   }
-  Promised(fewest >= kShards / 2,
-           fmt::format("no node failed, and {} shards of {} were fully copied", fewest, kShards));
+  EXPECT_GE(fewest, kShards / 2);
 }
 
-TEST_F(KnownTightHolders, AllRestartAndTheLeadersDialsHangAtFirst) {
+TEST_F(TightHolders, AllRestartAndTheLeadersDialsHangAtFirst) {
   Load();
   LimitDisks();
   for (const std::string& name : cluster.Nodes()) cluster.host(name).Kill();
   cluster.host("control-1").Kill();
   world.RunFor(5s);
   // The nodes still dial the leader, and each other.
-  if (Triggered()) world.BlockDials(cluster.host("control-1"));
+  world.BlockDials(cluster.host("control-1"));
   Start("control-1");
   const std::set<std::string> late{"write-1", "write-2", "merge-1", "backup-1", "backup-2", "backup-3"};
   for (const std::string& name : cluster.Nodes()) {
@@ -76,13 +72,12 @@ TEST_F(KnownTightHolders, AllRestartAndTheLeadersDialsHangAtFirst) {
   world.RunFor(6s);
   const nlohmann::json status = cluster.Status().value();
   for (const auto& node : status.at("nodes")) {
-    const auto shards = node.at("shards").get<size_t>();
-    Promised(node.at("role") == "write" || shards < kShardsThatFillADisk,
-             fmt::format("{} was given {} shards, and its disk can't hold them", node.at("name").dump(), shards));
+    if (node.at("role") == "write") continue;
+    EXPECT_LT(node.at("shards"), kShardsThatFillADisk) << node.at("name");
   }
   world.HealAll();
   for (ShardId shard = 0; shard < kShards; ++shard) EXPECT_TRUE(Read(cluster.TagIn(shard) + "0").at(0).has_value());
 }
 
 }  // namespace
-}  // namespace tercet::whole::holders_test
+}  // namespace tercet::whole::tight_holders_test
