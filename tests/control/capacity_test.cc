@@ -208,6 +208,40 @@ TEST_F(Room, ShardsThatCanNeverArriveLeaveThoughNoneSettles) {
   EXPECT_EQ(BalanceUnsettled(), 30);
 }
 
+TEST_F(Room, ItIsNewsWhenTheShardsOfANewlyFullHolderOutgrowIt) {
+  Set(first, &Condition::disk_full, true);
+  Set(first, &Condition::newly_full, true);
+  const ShardId shard = *fleet->Of(first).shards(Duty::kMerger).begin();
+  const uint64_t version = fleet->version();
+  fleet->NoteBytesOf(shard, 100 * kGiB);
+  EXPECT_EQ(fleet->version(), version);
+  fleet->NoteBytesOf(shard, 130 * kGiB);
+  EXPECT_GT(fleet->version(), version);
+}
+
+TEST_F(Capacity, ABackupMovesToEndTheNeedForAStandInThatRefusesTheOldFiles) {
+  Reset(1);
+  for (const unsigned zone : {1, 2}) {
+    for (const Role role : {Role::kWrite, Role::kMerge}) Add(role, static_cast<unsigned>(nodes.size()), zone);
+  }
+  LayOutAndRefine();
+  const Process merger = fleet->placement(0)->mergers.at(0);
+  const auto home = static_cast<unsigned>(merger.zone);
+  for (const unsigned machine : {10, 11}) Add(Role::kBackup, machine, home);
+  Settle();
+  const Placement before = fleet->placement(0).value();
+  ASSERT_EQ(before.mergers.size(), 2);
+  std::vector<Process> whole = before.backups;
+  whole.push_back(merger);
+  fleet->NoteFiles(0, {whole, before.Holders(), {}, true});
+
+  const NodeId distant = Add(Role::kBackup, 12, 3 - home);
+  RepairAll();
+  Balance(*fleet, {Readiness::kCopyingFiles});
+  EXPECT_EQ(Has(distant, Duty::kBackup), 1);
+  EXPECT_EQ(fleet->placement(0)->mergers, std::vector{merger});
+}
+
 TEST_F(Room, ADipMovesNothing) {
   Set(first, &Condition::usual_room_bytes, 200 * kGiB);
   Set(first, &Condition::room_bytes, 150 * kGiB);

@@ -41,6 +41,31 @@ class TightHolders : public Script {
     }
     world.RunFor(10s);
   }
+  void Overwrite(size_t keys) {
+    for (size_t key = 0; key < keys; ++key, world.RunFor(500ms)) WriteToEachShard(key);
+  }
+  void KillAll() {
+    for (const std::string& name : cluster.Nodes()) cluster.host(name).Kill();
+    cluster.host("control-1").Kill();
+    world.RunFor(5s);
+  }
+  nlohmann::json StatusOf(const std::string& name) {
+    const nlohmann::json status = cluster.Status().value();
+    return *std::ranges::find_if(status.at("nodes"), [&name](const auto& node) { return node.at("name") == name; });
+  }
+  // Every shard is fully copied again, and then nothing moves.
+  void ExpectRest() {
+    const auto moves = [this] { return world.counter("control.moved_for_balance"); };
+    const Instant deadline = world.Now() + 200s;
+    uint64_t before = 0;
+    do {
+      ASSERT_LT(world.Now(), deadline) << "the moves don't end";
+      ASSERT_TRUE(Succeeded(cluster.AwaitHealthy(deadline - world.Now())));
+      before = moves();
+      world.RunFor(15s);
+    } while (moves() != before);
+    for (ShardId shard = 0; shard < kShards; ++shard) EXPECT_TRUE(Read(cluster.TagIn(shard) + "0").at(0).has_value());
+  }
 };
 
 TEST_F(TightHolders, AWaveOfMergesFillsDisksForAMoment) {
@@ -57,9 +82,7 @@ TEST_F(TightHolders, AWaveOfMergesFillsDisksForAMoment) {
 TEST_F(TightHolders, AllRestartAndTheLeadersDialsHangAtFirst) {
   Load();
   LimitDisks();
-  for (const std::string& name : cluster.Nodes()) cluster.host(name).Kill();
-  cluster.host("control-1").Kill();
-  world.RunFor(5s);
+  KillAll();
   // The nodes still dial the leader, and each other.
   world.BlockDials(cluster.host("control-1"));
   Start("control-1");
@@ -77,6 +100,70 @@ TEST_F(TightHolders, AllRestartAndTheLeadersDialsHangAtFirst) {
   }
   world.HealAll();
   for (ShardId shard = 0; shard < kShards; ++shard) EXPECT_TRUE(Read(cluster.TagIn(shard) + "0").at(0).has_value());
+}
+
+TEST_F(TightHolders, ThoseThatReturnOneByOneAreNotBlamedInTurnForTheLeadersDials) {
+  Load();
+  KillAll();
+  world.BlockDials(cluster.host("control-1"));
+  Start("control-1");
+  const std::vector<std::string> backups = cluster.Nodes(Role::kBackup);
+  for (const std::string& name : backups) {
+    Start(name);
+    world.RunFor(4s);
+  }
+  const auto blamed = [this](const std::string& name) {
+    return StatusOf(name).dump().find("wrong-address") != std::string::npos;
+  };
+  EXPECT_LE(std::ranges::count_if(backups, blamed), backups.size() / 4);
+}
+
+TEST_F(TightHolders, ComeToRestAfterLossesInAWaveAndARestartOfAll) {
+  Load();
+  LimitDisks();
+  Overwrite(kKeysPerShard / 4);
+  cluster.host("merge-2").Kill();
+  cluster.host("backup-4").Kill();
+  Overwrite(kKeysPerShard / 2);
+  KillAll();
+  Start("control-1");
+  for (const std::string& name : cluster.Nodes()) Start(name);
+  Overwrite(kKeysPerShard / 4);
+  Start("control-1");
+  ExpectRest();
+}
+
+TEST_F(TightHolders, DrainInAWave) {
+  cluster.Add(Role::kMerge);  // Five have no room for all shards.
+  Load();
+  LimitDisks();
+  for (const char* name : {"backup-1", "merge-1"}) {
+    Overwrite(kKeysPerShard / 4);
+    ASSERT_TRUE(Succeeded(cluster.Remove(name, 200s)));
+  }
+  ExpectRest();
+}
+
+TEST_F(TightHolders, ComeToRestAfterAZoneWasAwayForLong) {
+  Load();
+  LimitDisks();
+  const std::vector<std::string> away = cluster.InZone("zone-2");
+  for (const std::string& name : away) cluster.host(name).Kill();
+  Overwrite(kKeysPerShard / 4);
+  world.RunFor(60s);
+  for (const std::string& name : away) Start(name);
+  ExpectRest();
+}
+
+TEST_F(TightHolders, OneWhoseHandOffsFindNoRoomLosesItsShardsSoon) {
+  Load();
+  sim::Drive& drive = cluster.host("merge-1").drive();
+  for (size_t key = 0; key < kKeysPerShard / 2; ++key, world.RunFor(500ms)) {
+    // As another program would, which takes whatever comes free.
+    drive.faults().capacity_bytes = drive.used_bytes();
+    WriteToEachShard(key);
+  }
+  for (ShardId shard = 0; shard < kShards; ++shard) EXPECT_NE(cluster.MergerOf(cluster.TagIn(shard)), "merge-1");
 }
 
 }  // namespace

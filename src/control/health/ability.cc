@@ -54,7 +54,8 @@ void CheckAbility(const Patient& patient, Duration usual_disk_wait, bool choked,
   }
   if (!diagnosis.disk_full) chart.full_since = now;
   diagnosis.disk_full = now < chart.full_until;
-  // Files that are to go can't explain a disk that has no room at all, or far more than it holds.
+  // Files that are to go can't explain a disk that has no room at all, or far more than it holds. A holder whose
+  // hand-offs have long waited reports none.
   const bool by_files = room > 1 && node.report.deep.deep_bytes >= room / 2;
   diagnosis.newly_full = diagnosis.disk_full && by_files && now - chart.full_since < kLongestPassingFullness;
   diagnosis.stalled = now < chart.stalled_until || !node.record.address_fault.empty();

@@ -77,6 +77,7 @@ bool AddressCheck::Fails(const Node& node) const {
   return !node.record.address_fault.empty() || (trial != trials_.end() && trial->second.misses + 1 >= kMissesToBlame);
 }
 
+// Those that are blamed count too, or else all could be blamed, a few at a time.
 bool AddressCheck::ManyHoldersMiss() const {
   size_t holders = 0;
   size_t missing = 0;
@@ -84,7 +85,7 @@ bool AddressCheck::ManyHoldersMiss() const {
     const auto trial = trials_.find(node.info().process);
     if (node.info().role == Role::kWrite || trial == trials_.end()) continue;
     ++holders;
-    missing += trial->second.misses > 0 && node.record.address_fault.empty() ? 1 : 0;
+    missing += trial->second.misses > 0 && !trial->second.newcomer ? 1 : 0;
   }
   return missing >= kFewestCommonMisses && missing * kHoldersPerMiss > holders;
 }

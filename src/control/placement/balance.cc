@@ -20,7 +20,8 @@ bool FarApart(const ClusterModel& model, const Placement& placement) {
 void Separate(Round& round) {
   const ClusterModel& model = round.model();
   for (ShardId shard = 0; shard < model.shard_count() && !round.full(); ++shard) {
-    if (!round.Ready(shard, Duty::kBackup) || FarApart(model, round.PlacementOf(shard))) continue;
+    const bool ready = round.Ready(shard, Duty::kBackup) || round.WaitsOnlyForStandIn(shard);
+    if (!ready || FarApart(model, round.PlacementOf(shard))) continue;
     const Placement placement = round.PlacementOf(shard);
     for (const Process& backup : placement.backups) {
       const int before = Crowding(placement, backup, backup);

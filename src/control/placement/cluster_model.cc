@@ -120,6 +120,18 @@ void ClusterModel::NoteShardBytes(uint64_t bytes) {
   if (mattered || cramped()) ++version_;
 }
 
+void ClusterModel::NoteBytesOf(ShardId shard, uint64_t bytes) {
+  Shard& state = shards_[shard];
+  if (bytes == state.bytes) return;
+  const std::vector<Process> holders = state.placement ? state.placement->Holders() : std::vector<Process>();
+  const auto spared = [&] {
+    return std::ranges::count_if(holders, [this](const Process& holder) { return FullInPassing(Of(holder.node)); });
+  };
+  const auto before = spared();
+  state.bytes = bytes;
+  if (spared() < before) ++version_;
+}
+
 bool ClusterModel::NoteFiles(ShardId shard, Files files) {
   Shard& state = shards_[shard];
   std::erase_if(state.kept_while_away, [&files](NodeId node) { return !Contains(files.unreleased, node); });

@@ -116,7 +116,7 @@ class ClusterModel {
   void Assign(ShardId shard, const Placement& placement);
   // Takes the mean size of a shard's deep files. Merges make that swing, so only its peaks are followed closely.
   void NoteShardBytes(uint64_t bytes);
-  void NoteBytesOf(ShardId shard, uint64_t bytes) { shards_[shard].bytes = bytes; }
+  void NoteBytesOf(ShardId shard, uint64_t bytes);
 
   // What a shard's owner says of its files.
   struct Files {

@@ -38,12 +38,26 @@ bool Round::Allows(const Move& move) const {
   const bool returns = readiness_[move.shard] == Readiness::kCopyingFiles && model_.OnceHeld(move.shard, move.to->id());
   // A shard would wait for ever for a node that can't catch up.
   const bool rescue = Rescues(move) && readiness_[move.shard] != Readiness::kChanging;
-  return (Ready(move.shard, move.duty) || returns || rescue || EndsHopelessCopy(move)) && Suits(move);
+  return (Ready(move.shard, move.duty) || returns || rescue || EndsHopelessCopy(move) || RelievesStandIn(move)) &&
+         Suits(move);
 }
 
 bool Round::EndsHopelessCopy(const Move& move) const {
   return HoldsFiles(move.duty) && readiness_[move.shard] != Readiness::kChanging &&
          model_.Lacks(move.shard, move.from->process) && model_.Overloaded(*move.from);
+}
+
+bool Round::WaitsOnlyForStandIn(ShardId shard) const {
+  if (readiness_[shard] != Readiness::kCopyingFiles) return false;
+  const Placement& placement = PlacementOf(shard);
+  const auto whole = [&](const Process& holder) { return model_.IsWhole(shard, holder); };
+  return placement.mergers.size() > 1 && model_.Lacks(shard, placement.mergers.back()) &&
+         whole(placement.mergers.front()) && std::ranges::all_of(placement.backups, whole);
+}
+
+bool Round::RelievesStandIn(const Move& move) const {
+  return move.duty == Duty::kBackup && WaitsOnlyForStandIn(move.shard) &&
+         !SameZone(move.to->process, PlacementOf(move.shard).mergers.front());
 }
 
 bool Round::Suits(const Move& move) const {

@@ -56,6 +56,9 @@ class Round {
 
   // Whether the shard has caught up enough for this duty to move.
   bool Ready(ShardId shard, Duty duty) const;
+  // Whether only a merge node that stands in for a backup lacks files. It may never take the old ones, so a backup may
+  // move to where it ends the need for it.
+  bool WaitsOnlyForStandIn(ShardId shard) const;
   // Whether the rules about zones and standbys let the shard go there.
   bool Suits(const Move& move) const;
   // Whether they do, and it is ready.
@@ -79,6 +82,7 @@ class Round {
   bool Rescues(const Move& move) const { return model_.Capacity(*move.from, move.duty) == 0; }
   // It has yet to get the shard's files, and has been given more than it has room for.
   bool EndsHopelessCopy(const Move& move) const;
+  bool RelievesStandIn(const Move& move) const;
   Placement Wanted(const Move& move) const;
 
   ClusterModel& model_;

@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kMeasureEvery = 500ms;
 constexpr Duration kAskAgainAfter = 1s;  // Margins change too.
 constexpr Duration kStarvedAfter = 2s;
+constexpr Duration kJammedAfter = 15s;
 constexpr Duration kReserveStaysFreeFor = 20s;
 constexpr DiskSpace kUnmeasured{1024 * kGiB, 1024 * kGiB};
 
@@ -195,6 +196,12 @@ bool DiskRoom::starved() const {
   return bookings_.empty() && std::ranges::any_of(waiters_, [now = runtime_.Now()](const auto& entry) {
            return !entry.second.optional && now - entry.second.since >= kStarvedAfter;
          });
+}
+
+bool DiskRoom::jammed() const {
+  return std::ranges::any_of(waiters_, [now = runtime_.Now()](const auto& entry) {
+    return entry.first.second == Use::kHandOff && now - entry.second.since >= kJammedAfter;
+  });
 }
 
 bool DiskRoom::idle() const {

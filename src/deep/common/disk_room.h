@@ -65,6 +65,8 @@ class DiskRoom {
   uint64_t spare_bytes() const;
   // Whether files have waited for room for a while, and none are on their way.
   bool starved() const;
+  // Whether a hand-off has waited for room for longer than a merge's files take to go.
+  bool jammed() const;
   // Whether no files that it needs wait for room, or are on their way.
   bool idle() const;
   const Holdings& holdings() const { return holdings_; }
