@@ -220,6 +220,6 @@ among themselves without end. No answer was wrong, and a sample of 14.5 million 
    of two fifths the size.
 4. **Full holders were relieved by holders that were nearly full.** The wave filled disks that had been under half full.
    Shards' files began to move, and only 51 shards were fully copied at the power cut. After the restart there were 354 GiB
-   to copy, and four minutes later 436, with no load. That is RM1 in [the known issues](../docs/known-issues.md).
+   to copy, and four minutes later 436, with no load. That is [RM1](bugs/RM1-moves-filled-the-holders-disks.md).
 
 Run 4 of the plan, on a thousand machines, depends on this one, and was not made.

@@ -19,7 +19,6 @@ Each page says what was tried, or that nothing was. The [README](../../docs/know
 | K37 | [A restore can't go on once its second has expired](K37-a-restore-outlasted-its-second.md) |
 | FW1, FW2 | [Frameworks that hide a refusal](FW1-FW2-frameworks-that-hide-a-refusal.md) |
 | RK1, RK2 | [Later writes that a rollback can't see](RK1-RK2-later-writes-that-a-rollback-cannot-see.md) |
-| RM1 | [Moves of files filled the holders' disks](RM1-moves-filled-the-holders-disks.md) |
 | V10 | [A frozen node is found late](V9-V10-the-price-of-calm-under-overload.md) |
 | XC1 | [Quick hand-offs outran a backup](XC1-quick-hand-offs-outran-a-backup.md) |
 

@@ -69,7 +69,6 @@ These are the [journal](../README.md)'s pages on failure detection, placement, s
 | [R2, R7. Copies can share a host or a rack that nobody has named](../bugs/R2-R7-hosts-and-racks-that-nobody-names.md) | fixed in part |
 | [R3. A node accepted memory as a disk if another device lay in between](../bugs/R3-volatile-storage-behind-another-device.md) | fixed in part |
 | [R35, R38, R40. What the controller can't do, or can't see](../bugs/R35-R38-R40-what-the-controller-cannot-do.md) | open |
-| [RM1. Moves of files filled the holders' disks, and a restart gave one holder most shards](../bugs/RM1-moves-filled-the-holders-disks.md) | open |
 | [V9, V10. A third slow node keeps its duties, and a frozen one is found late](../bugs/V9-V10-the-price-of-calm-under-overload.md) | open |
 
 ## Fixed bugs
@@ -156,6 +155,7 @@ These are the [journal](../README.md)'s pages on failure detection, placement, s
 | [R63. The `Bottleneck` line kept changing under steady load](../bugs/R63-the-bottleneck-line-kept-changing.md) |
 | [R8. A new node on a rebooted host counted as a second machine beside that host's nodes that were down](../bugs/R8-a-new-node-on-a-rebooted-host.md) |
 | [R86. A node that was removed in a cluster's first minute came back by name](../bugs/R86-a-removed-founder-came-back.md) |
+| [RM1. Moves of files filled the holders' disks, and a restart gave one holder most shards](../bugs/RM1-moves-filled-the-holders-disks.md) |
 | [RO1, RC3. `tercet salvage` exited with 0 though its shards could not be read](../bugs/RO1-RC3-a-salvage-succeeded-before-the-files-were-missed.md) |
 | [A deposed controller renewed the owners' leases for ever](../bugs/RV1-a-deposed-leader-renewed-leases.md) |
 | [S20. A node with few but large requests was taken to be short of CPU](../bugs/S20-large-requests-passed-for-a-shortage-of-cpu.md) |

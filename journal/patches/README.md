@@ -26,7 +26,6 @@ Begin a new patch with a line such as `Base: 016d6a7b. Result: No gain.`, and na
 | [every-offer-lacks-room](every-offer-lacks-room.patch) | aa29f936 | Forces a rare path. The checker found nothing. | [H14. A merge disk that debt had filled was never freed by deleting keys](../bugs/H14-deleting-never-frees-a-full-merge-disk.md) |
 | [expand-on-read-workers](expand-on-read-workers.patch) | 628afe93 | No gain that could be measured. | [Restarting in debt](../restart-in-debt.md) |
 | [failover-trace](failover-trace.patch) | cb4e8b2e | A trace of each step of a failover, for measuring only. | [One plan and one budget for moves](../one-plan.md) |
-| [files-stay-on-tight-holders](files-stay-on-tight-holders.patch) | 220550d3 | Ends RM1's moves in the simulator. It came too late for the release, and has not run on real nodes. | [RM1. Moves of files filled the holders' disks, and a restart gave one holder most shards](../bugs/RM1-moves-filled-the-holders-disks.md) |
 | [final-check](final-check.patch) | efb2651 | The programs of that check. | [The last check of 0.1.0's promises](../final-check.md) |
 | [huge-pages-ahead](huge-pages-ahead.patch) | 42c29f1a | No gain on an idle machine. | [Page faults in the event loop](../page-faults.md) |
 | [index-at-the-commit](index-at-the-commit.patch) | 6fa6f339 | No gain on owners, and a loss on backups. | [Staged writes](../staged-writes.md) |
