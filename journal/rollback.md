@@ -72,6 +72,8 @@ Local trials with `benchmarks/rollback_speed.py`, one run each, on 32 cores at a
 | Export of 300,000 by pattern, a shard at a time | 1.7 s | 24 s | 111 MB |
 | The same, with small shards copied side by side | | 6.0 s | 111 MB |
 
+Those are from before `UNWRITTEN`. With it, from a folder at a load of 40, 300,000 keys took 22.3 s in place of 12.6 s, in one run each. Ten keys still took about a second. In three alternate runs, a `DEL` of an absent key cost all processes 9.3 to 10.4 us with its no-op, and 8.2 to 9.2 us without. One of a present key cost 6.2 to 7.8 us, and a `SET` 3.3 to 4.1 us, in both programs.
+
 The export was the worst gap, at 1,680 requests one after another. A large rollback waits for the cluster, and uses 3 or 4 s of CPU itself:
 
 | For 8,192 keys, in a trace of 100,000 from a folder | Limit | Measured |
