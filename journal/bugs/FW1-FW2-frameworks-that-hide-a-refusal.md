@@ -22,6 +22,6 @@ these.
 | Another error for `EVAL` | The fallback catches every `ResponseError`. redis-py makes something else only of `NOAUTH`, `LOADING` and a few texts about passwords and clients. Each is false, and others retry on them or log in again |
 | Close the connection at `EVAL` | That is loud for django-redis. But it loses the replies of all who share the connection, and starts a quarantine. Libraries that resend after a reconnect would loop, and a program that probes for scripts would break |
 | Refuse a plain `SET` of a key whose script was just refused | The `SET` may come on another connection of the pool, or through another gateway. It would also break a lone `incr`, which is right today |
-| Anything for keyv | `setMany` and `getMany` catch every exception, a lost connection too. No reply can pass that. Only its own `throwOnErrors` does |
+| Anything for keyv | `setMany` and `getMany` catch every exception, a lost connection too. No reply can pass that. In a trial, both calls threw only with `throwOnErrors` on keyv and on its store |
 
 **Tests.** `tests/known/test_frameworks.py`.

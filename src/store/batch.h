@@ -129,9 +129,9 @@ ShardTime TakeStamps(std::string_view& batch, const OnNoOp& on_no_op = {}) {
   ShardTime time;
   // The second byte of an entry is never zero.
   while (batch.size() > 1 && batch[1] == '\0') [[unlikely]] {
-      TERCET_CHECK(VisitFirst(
-          batch, [&time](const ShardTime& stamp) { time.RaiseTo(stamp); }, [](const Entry&) {}, on_no_op));
-    }
+    TERCET_CHECK(VisitFirst(
+        batch, [&time](const ShardTime& stamp) { time.RaiseTo(stamp); }, [](const Entry&) {}, on_no_op));
+  }
   return time;
 }
 
