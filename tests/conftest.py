@@ -28,13 +28,18 @@ LONGEST = [
 ]
 
 
+def stands_alone(item):
+    """A file's tests may share a cluster, so one worker runs them all. Each fault test has a cluster of its own."""
+    return item.path.parent.name == "faults"
+
+
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items):
+    # A whole file takes longer than most single tests, so those come last, and fill the gaps.
     def rank(item):
-        return next((at for at, name in enumerate(LONGEST) if item.path.match(name)), len(LONGEST))
+        return next((at for at, name in enumerate(LONGEST) if item.path.match(name)), len(LONGEST)), stands_alone(item)
 
     items.sort(key=rank)
-    # A file's tests may share a cluster, so one worker runs them all. Each fault test has a cluster of its own.
     for item in items:
-        if item.path.parent.name != "faults" and not item.get_closest_marker("xdist_group"):
+        if not stands_alone(item) and not item.get_closest_marker("xdist_group"):
             item.add_marker(pytest.mark.xdist_group(f"{item.path.parent.name}/{item.path.stem}"))

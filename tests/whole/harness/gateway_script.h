@@ -5,6 +5,9 @@
 
 namespace tercet::whole {
 
+// After a refusal, the gateway must see that it has been read before it runs another write of that slot.
+inline constexpr Duration kRest = 100ms;
+
 // A healthy cluster, a gateway, and one plain client of it.
 class GatewayScript : public Script {
  protected:
