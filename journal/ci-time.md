@@ -61,3 +61,23 @@ A warm run took 1,221 s. Its logs showed three wastes. We have not timed a whole
 | clang-tidy parsed all 992 files in every run, on half of the cores for 776 s | `scripts/tidy.py` remembers each pass | Only files that a change can affect are parsed. A change to a common header gains nothing |
 
 We expected `-O0` to mend the slow file. It still took 196 CPU seconds.
+
+## A long file that started last
+
+The real processes took 521 s of a warm run. Files that the list in `tests/conftest.py` does not name started in the order
+of the alphabet, so all of `ops/` and `upgrade/` came behind about 150 single fault tests. One worker runs a whole file.
+We timed eight of those files, once, on a busy machine:
+
+| File | Seconds |
+|---|---|
+| `test_rollback.py` | 224 |
+| `test_sender_fence.py`, `test_feed.py` | 63, 62 |
+| `test_purge.py`, `test_restart.py` | 52, 44 |
+| `test_transfer.py`, `test_etcd.py`, `test_mistakes.py` | 29, 29, 5 |
+
+The first is now on the list. And every whole file now starts before the unlisted fault tests, so that the next file
+which nobody lists does no such harm. By arithmetic that saves up to about 200 s. No whole run has been timed since.
+
+Two more changes were left out, since both put load beside the fault tests, whose limits are in real time. One is to start
+the real processes while the sanitized tests still run. The other is to hold clang-tidy back until the real processes
+start, which would take up to 250 s of 32 cores out of the first stage.

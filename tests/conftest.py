@@ -5,6 +5,7 @@ import pytest
 LONGEST = [
     "upgrade/test_first_release.py",
     "ops/test_runbook.py",
+    "ops/test_rollback.py",
     "ops/test_archive_s3.py",
     "clients/gateway/test_libraries.py",
     "ops/test_memory.py",
