@@ -16,7 +16,11 @@ namespace {
 
 constexpr size_t kWatcherBytes = 320;  // About a connection's.
 
-constexpr Duration kStreamGap = 1ms;
+// A rest saves a wake-up for each further descriptor that becomes ready in it, and a commit may sit through several
+// rests. So one lasts in proportion to the events of the turn before it. It grows to the longest if they come faster
+// than this, and otherwise shrinks. See journal/slow-seconds.md.
+constexpr Duration kRestForEvent = 200us;
+constexpr Duration kLongestRest = 1ms;
 constexpr Duration kLeastLeadOfBeat = 1ms;
 constexpr Duration kMostLeadOfBeat = 3ms;
 // A longer look takes several turns, so that its first output can be worked on meanwhile, and others are served.
@@ -187,7 +191,8 @@ void EventLoop::RestInStream() {
   const Instant now = BootClock();
   if (now >= *stream_until_) return stream_until_.reset();
   const bool has_work = !posted_.empty() || !at_turn_end_.empty() || (!timers_.empty() && timers_.front().due <= now);
-  turn_began_ = has_work ? now : std::max(now, turn_began_ + kStreamGap);
+  const Duration gap = std::min(std::max(turn_events_, 1) * kRestForEvent, kLongestRest);
+  turn_began_ = has_work ? now : std::max(now, turn_began_ + gap);
   std::this_thread::sleep_for(turn_began_ - now);
   busy_time_ -= turn_began_ - now;
 }
@@ -204,7 +209,8 @@ void EventLoop::Poll() {
     const std::lock_guard lock(mutex_);
     asleep_ = false;
   }
-  for (ready_ = std::span(events_).first(std::max(count, 0)); !ready_.empty();) DeliverNext(ready_);
+  turn_events_ = std::max(count, 0);
+  for (ready_ = std::span(events_).first(turn_events_); !ready_.empty();) DeliverNext(ready_);
 }
 
 void EventLoop::DeliverNext(std::span<epoll_event>& events) {

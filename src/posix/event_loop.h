@@ -48,7 +48,7 @@ class EventLoop {
 
   // Holds a loop that would wake more often than this, for long, to one turn in each `gap`.
   void SpaceTurns(Duration gap) { turn_gap_ = gap; }
-  // For this long, a loop with nothing left to do rests until a millisecond after its last turn began.
+  // For this long, a loop with nothing left to do rests until up to a millisecond after its last turn began.
   void ExpectStream(Duration length) { stream_until_ = BootClock() + length; }
 
   // How long it has had work so far, with the time in which it was kept from its core meanwhile.
@@ -123,6 +123,7 @@ class EventLoop {
   Instant next_turn_at_;
   std::optional<Instant> stream_until_;
   Instant turn_began_;  // Kept only in a stream.
+  int turn_events_ = 0;
   std::vector<Task> posted_;
   std::vector<std::shared_ptr<Watcher>> at_turn_end_;
   std::vector<std::shared_ptr<Watcher>> ending_;

@@ -91,9 +91,10 @@ class BackupNode final : public RoleService, public Backend, LogListener, ScanSo
   void Read(ShardId shard, Query query, const ReadMode& mode, AnswerCallback done) override {
     if (mode.through_owner) return coordinator_.ReadThroughOwner(shard, std::move(query), std::move(done));
     if (WaitsForBeat(mode)) {
-      return unhurried_.Add(kSlowBeat, [this, shard, query = std::move(query), done = std::move(done)]() mutable {
-        Read(shard, std::move(query), {.from_backup = true}, std::move(done));
-      });
+      return unhurried_.Add(node_.map(), kSlowBeat,
+                            [this, shard, query = std::move(query), done = std::move(done)]() mutable {
+                              Read(shard, std::move(query), {.from_backup = true}, std::move(done));
+                            });
     }
     BackupShard* backup = mode.from_backup ? Find(shard) : nullptr;
     if (backup == nullptr) return done(Fail(NotHere()));
@@ -102,7 +103,7 @@ class BackupNode final : public RoleService, public Backend, LogListener, ScanSo
   }
   void Get(ShardId shard, std::string_view key, const ReadMode& mode, ReadListener& listener, Ticket ticket) override {
     if (WaitsForBeat(mode)) {
-      return unhurried_.Add(kSlowBeat, [this, shard, key = std::string(key), &listener, ticket] {
+      return unhurried_.Add(node_.map(), kSlowBeat, [this, shard, key = std::string(key), &listener, ticket] {
         Get(shard, key, {.from_backup = true}, listener, ticket);
       });
     }
@@ -118,7 +119,7 @@ class BackupNode final : public RoleService, public Backend, LogListener, ScanSo
   }
 
  private:
-  // That is when its acknowledgements go to the owners. A local read mostly has no question for them.
+  // Its acknowledgements go to the owners at the slow beat. A local read mostly has no question for them.
   static bool WaitsForBeat(const ReadMode& mode) { return mode.unhurried && mode.from_backup && !mode.local_since; }
 
   void Read(ShardId shard, Query query, AnswerCallback done) override {

@@ -170,9 +170,10 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
   void Read(ShardId shard, Query query, const ReadMode& mode, AnswerCallback done) override {
     if (mode.through_owner) return coordinator_.ReadThroughOwner(shard, std::move(query), std::move(done));
     if (WaitsForFlush(mode)) {
-      return unhurried_.Add(kCommonBeat, [this, shard, query = std::move(query), done = std::move(done)]() mutable {
-        Read(shard, std::move(query), {}, std::move(done));
-      });
+      return unhurried_.Add(node_.map(), kCommonBeat,
+                            [this, shard, query = std::move(query), done = std::move(done)]() mutable {
+                              Read(shard, std::move(query), {}, std::move(done));
+                            });
     }
     // A query with steps is one of the many that a walk makes.
     const ScanPace::Line line = query.step ? ScanPace::Line::kBegun : ScanPace::Line::kNew;
@@ -180,7 +181,7 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
   }
   void Get(ShardId shard, std::string_view key, const ReadMode& mode, ReadListener& listener, Ticket ticket) override {
     if (WaitsForFlush(mode)) {
-      return unhurried_.Add(kCommonBeat, [this, shard, key = std::string(key), &listener, ticket] {
+      return unhurried_.Add(node_.map(), kCommonBeat, [this, shard, key = std::string(key), &listener, ticket] {
         Get(shard, key, {}, listener, ticket);
       });
     }

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "cluster/cluster_map.h"
 #include "runtime/schedule.h"
 
 namespace tercet {
@@ -9,14 +10,18 @@ namespace tercet {
 // Reads whose clients don't wait for each reply, kept until the log's frames next leave this node. Between machines a
 // packet costs as much as dozens of reads, and a thin stream of reads would make several for each. Begun beside the
 // frames, they share those packets. See journal/reads-ride-along.md.
+//
+// Only a wide cluster gains enough by that to wait longer than one beat. In a smaller one the reads of a beat already
+// share their few links' packets, and a longer wait would make them slower than writes. See journal/slow-seconds.md.
 class UnhurriedReads {
  public:
   // `on_release` runs before the reads of each release begin.
   UnhurriedReads(Runtime& runtime, Task on_release)
       : runtime_(runtime), on_release_(std::move(on_release)), release_(runtime, [this] { BeginAll(); }) {}
 
-  // `begin` runs at the next Release, or else when the wall clock shows a multiple of `beat`.
-  void Add(Duration beat, Task begin) {
+  // `begin` runs at the next Release, or else at the next beat. Frames leave at the latest at each `beat_of_frames`.
+  void Add(const ClusterMap& map, Duration beat_of_frames, Task begin) {
+    const Duration beat = map.nodes.size() >= kNodesOfAWideCluster ? beat_of_frames : kFlushBeat;
     runtime_.Count("read.unhurried");
     if (reads_.empty()) AtNextBeat(runtime_, beat, wait_.Bind([this] { Release(); }));
     reads_.push_back(std::move(begin));
@@ -29,6 +34,7 @@ class UnhurriedReads {
 
  private:
   static constexpr size_t kWorthPackets = 512;
+  static constexpr size_t kNodesOfAWideCluster = 16;
 
   void BeginAll() {
     wait_.Reset();
