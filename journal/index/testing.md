@@ -33,6 +33,7 @@ These are the [journal](../README.md)'s pages on the simulator, the checkers, an
 | [Were the loosened tests wrong?](../loosened-tests.md) | check | of its time |
 | [The cases of earlier releases, run again](../older-cases.md) | check | of its time |
 | [A review of 0.2.0](../review-of-0.2.0.md) | check | of its time |
+| [A second reading of edited and deleted tests](../second-reading.md) | check | current |
 | [What the simulator found](../simulator-findings.md) | check | of its time |
 | [Tests that fail now and then](../tests-that-fail-now-and-then.md) | check | of its time |
 | [What the seeds miss](../what-seeds-miss.md) | check | of its time |

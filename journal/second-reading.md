@@ -1,0 +1,28 @@
+# A second reading of edited and deleted tests
+
+Area: testing. Kind: check. State: current.
+
+A model that had written none of these changes asked of each whether the tests are as strict as before.
+
+## Three edits since c55ce9a6
+
+| Edit | Verdict |
+|---|---|
+| `test_against_valkey.py` no longer sends `EXEC` with an argument. | Slightly weaker, and now mended. Such an argument is a condition, so the reply can't be that of Valkey 9.1. Unit tests had the refusal and the end of the transaction, but none had the end of the watches. `Conditions.AMalformedOneEndsTheWatches` does. |
+| Each `ByHand` gateway of a cluster has its own port. | As strict. A test keeps one port through all its restarts, so it only stops inheriting the crash of an earlier test's gateway. No assertion changed. |
+| `BackupsOnly.NoReadGoesToAWriteNode` subtracts the owners' own listings. | As strict. Only write nodes list shards, and each finished listing took at least one counted read. So the subtraction can't hide a client's read, and the comparison is still exact. |
+
+The first edit also shows that the promise of replies "byte for byte as Valkey 9.1" does not hold for an `EXEC` with
+arguments.
+
+## Tests that went with format versions 2 and 3
+
+| Deleted | Replacement |
+|---|---|
+| `AbsentNodeAndUpgrade` | There was none. `FromVersion4.AShardWaitsForAnAbsentMember*` takes the same steps from version 4 to 5. It can't check that no watermark is kept before the upgrade, since version 4 keeps them. |
+| `ExpiryBeforeUpgrade` | Expiry is no longer gated, and the test of the lease's refusal did not go on to the cure. `FromVersion4.KeysExpire*` and `FromVersion4.ALeaseIsRefused*` have the two halves. |
+| `UpgradeOfTime` | One test showed that a deadline of version 2 does not end early, and none that it ends. `FromVersion2.ADeadlineThatWasSet*` shows that it is at most a week off, and draws nearer. It fails if the measured time starts again from zero. |
+
+The new tests of upgrades pass with 20 shifts of the seed. The whole week was simulated once, on the killed cluster of
+0.2.0: all 68 deleted keys had their versions after 162 hours, and none after 168. That took 19 minutes, so it is not
+among the tests.
