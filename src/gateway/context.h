@@ -88,11 +88,12 @@ struct Context {
     size_t under_way = 0;
     Instant opened_at;  // The last direct link was.
   };
-  std::map<NodeId, Dials> dials;     // An entry is never removed.
-  bool streaming = false;            // As of the latest input.
-  std::vector<Buffer> spare_chunks;  // For RequestTexts.
-  resp::Words words;                 // Reused by every command.
-  Buffer replies;                    // Small ones are gathered here, on their way to one client.
+  std::map<NodeId, Dials> dials;        // An entry is never removed.
+  Instant scouted_at = Instant::min();  // For a slot table, by a login that has a link.
+  bool streaming = false;               // As of the latest input.
+  std::vector<Buffer> spare_chunks;     // For RequestTexts.
+  resp::Words words;                    // Reused by every command.
+  Buffer replies;                       // Small ones are gathered here, on their way to one client.
   resp::Recorder recorder{shared.activity};
 
   // An overload is waited out until it has lasted for the deadline. The limit on each command's wait must be shorter,

@@ -219,7 +219,13 @@ bool Link::SilentTooLong() const {
 }
 
 void Link::Tick() {
-  if (state_ == State::kGreeting && ++silent_ticks_ * kLinkTick >= plan_.patience) Close("it does not answer");
+  if (state_ == State::kGreeting) {
+    ++silent_ticks_;
+    using enum DialClock::Verdict;
+    const DialClock::Verdict verdict = dial_clock_.Tick(stream_->holdup(), kLinkTick, plan_.patience);
+    // That a relay has taken the greeting shows nothing of the way behind it.
+    if (verdict == kGiveUp || (verdict == kLate && relayed())) Close("it does not answer");
+  }
   if (state_ != State::kOpen) return;
   if (retiring_ && requests_ == replies_) return Close("a better way to it is open");
   const bool idle = std::exchange(requests_at_tick_, requests_) == requests_ && requests_ == replies_;

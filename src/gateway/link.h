@@ -5,6 +5,7 @@
 
 #include "gateway/context.h"
 #include "gateway/link_output.h"
+#include "runtime/dial_clock.h"
 
 namespace tercet::gateway {
 
@@ -147,6 +148,7 @@ class Link final : StreamHandler {
   bool hailing_ = false;
   bool asking_for_slot_table_ = false;
   // Ticks are counted, and not time, so that a pause of this process is not taken for the node's.
+  DialClock dial_clock_;
   uint32_t silent_ticks_ = 0;
   uint32_t idle_ticks_ = 0;
   uint32_t ticks_since_hail_ = 0;

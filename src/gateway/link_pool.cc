@@ -109,7 +109,11 @@ void LinkPool::RefreshSlotTable(bool urgent) {
   for (const auto& scout : scouts_) scout->AskForSlotTable();
   const std::vector<resp::SlotTable::Node>& nodes = context_.routing_table.slot_table().nodes;
   if (nodes.empty() || standing_ != Standing::kAccepted) return;
-  if (urgent && HasOpenLink() && context_.now >= scout_after_ + kAskAgainAfter) Scout();
+  // One scout serves the whole thread. One for each login would swamp a seed that has just restarted with handshakes.
+  if (urgent && HasOpenLink() && context_.now >= std::max(scout_after_, context_.scouted_at) + kAskAgainAfter) {
+    context_.scouted_at = context_.now;
+    Scout();
+  }
   // A link that opens asks by itself.
   for (size_t tried = 0; tried < nodes.size(); ++tried) {
     const resp::SlotTable::Node& node = nodes[next_to_ask_++ % nodes.size()];

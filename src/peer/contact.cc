@@ -39,7 +39,7 @@ void Contact::SetWatched(bool watched) {
 }
 
 void Contact::Tick(bool late) {
-  ++silent_ticks_;
+  if (live_.holdup() != Stream::Holdup::kHere) ++silent_ticks_;
   unused_ticks_ = watched_ || live_.linked() || bulk_.linked() ? 0 : unused_ticks_ + 1;
   live_.Tick(watched_, late);
   bulk_.Tick(false, late);

@@ -47,13 +47,7 @@ void Link::Send(const FrameHeader& header, std::span<const Bytes> body) {
 
 void Link::Tick(bool watched, bool late) {
   if (!open()) return;
-  if (!shaken_) {
-    const int64_t limit = dialled_ ? PatienceTicks() : std::max(PatienceTicks(), local_.Ticks(kStrangerDeadline));
-    if (++handshake_ticks_ <= limit) return;
-    local_.runtime.Count("peer.handshake_timeout");
-    Close({Code::kTimeout, "it does not answer"});
-    return;
-  }
+  if (!shaken_) return TickHandshake();
   pulse_.Tick(late);
   if (pulse_.unanswered_ticks() > PatienceTicks()) {
     local_.runtime.Count("peer.silent_link_abandoned");
@@ -69,6 +63,21 @@ void Link::Tick(bool watched, bool late) {
     // Closing takes two steps, so that a message that crosses the first is not lost.
     Signal(Kind::kRetire);
   }
+}
+
+void Link::TickHandshake() {
+  using enum DialClock::Verdict;
+  const int64_t limit = dialled_ ? PatienceTicks() : std::max(PatienceTicks(), local_.Ticks(kStrangerDeadline));
+  // The first tick may come at once.
+  const DialClock::Verdict verdict = handshake_clock_.Tick(stream_->holdup(), local_.tick, (limit + 1) * local_.tick);
+  if (verdict == kWait) return;
+  const Error why{Code::kTimeout, "it does not answer"};
+  if (verdict == kLate && dialled_) {
+    local_.runtime.Count("peer.handshake_late");
+    return owner_->OnLate(*this, why);
+  }
+  local_.runtime.Count("peer.handshake_timeout");
+  Close(why);
 }
 
 Duration Link::IdleAfter() const {
@@ -149,7 +158,7 @@ void Link::AdvanceHandshake(std::string_view& input) {
     Close(advanced.error());
     return;
   }
-  if (input.size() < before) handshake_ticks_ = 0;
+  if (input.size() < before) handshake_clock_ = {};
   if (!handshake_->finished()) return;
   theirs_ = handshake_->theirs();
   told_cluster_ = handshake_->ours().cluster;

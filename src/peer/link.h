@@ -8,6 +8,7 @@
 #include "peer/frame.h"
 #include "peer/handshake.h"
 #include "peer/pulse.h"
+#include "runtime/dial_clock.h"
 
 namespace tercet::peer {
 
@@ -20,6 +21,8 @@ class Link final : public StreamHandler, public std::enable_shared_from_this<Lin
     virtual ~Owner() = default;
 
     virtual void OnReady(Link& link) = 0;
+    // A dial has had no answer in time, but is worth keeping.
+    virtual void OnLate(Link& /*link*/, const Error& /*why*/) {}
     // Input came that shows the link to work both ways.
     virtual void OnHeard(Link& /*link*/) {}
     virtual void OnFrame(Link& /*link*/, const FrameHeader& /*header*/, const Bytes& /*body*/) {}
@@ -54,6 +57,8 @@ class Link final : public StreamHandler, public std::enable_shared_from_this<Lin
   bool open() const { return stream_ != nullptr; }
   bool ready() const { return open() && shaken_; }
   bool dialled() const { return dialled_; }
+  // Unknown once the handshake has finished.
+  Stream::Holdup holdup() const { return open() && !shaken_ ? stream_->holdup() : Stream::Holdup::kUnknown; }
   bool retired() const { return retired_; }
   bool fresh() const { return pulse_.fresh(); }
   // When input last showed that the link works both ways.
@@ -70,6 +75,7 @@ class Link final : public StreamHandler, public std::enable_shared_from_this<Lin
   size_t OnInput(const Bytes& input) override;
   void OnClosed(const Error& why) override { Close(why); }
 
+  void TickHandshake();
   void AdvanceHandshake(std::string_view& input);
   void TakeFrames(const Bytes& buffer, std::string_view& input);
   void TakeFrame(const FrameHeader& header, const Bytes& body);
@@ -90,7 +96,7 @@ class Link final : public StreamHandler, public std::enable_shared_from_this<Lin
   Instant heard_at_;
   bool long_reply_arriving_ = false;
   size_t unconsumed_ = 0;
-  int64_t handshake_ticks_ = 0;
+  DialClock handshake_clock_;
   uint64_t carried_ = 0;   // Messages, requests and replies, both ways.
   bool answered_ = false;  // The last that came was a reply.
   bool shaken_ = false;    // The handshake has finished.

@@ -187,6 +187,11 @@ size_t Peers::Backlog(NodeId to, Lane lane) const {
   return found == impl_->contacts_.end() ? 0 : found->second.route(lane).backlog();
 }
 
+bool Peers::ShakingHands(NodeId node) const {
+  const auto found = impl_->contacts_.find(node);
+  return found != impl_->contacts_.end() && found->second.route(Lane::kLive).holdup() != Stream::Holdup::kUnknown;
+}
+
 bool Peers::LongReplyArriving(NodeId from) const {
   const auto found = impl_->contacts_.find(from);
   return found != impl_->contacts_.end() && found->second.route(Lane::kLive).long_reply_arriving();

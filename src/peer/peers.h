@@ -130,13 +130,16 @@ class Peers {
   // Bytes queued for `to` and not yet taken by the kernel. Past a hard limit the link is reset.
   size_t Backlog(NodeId to, Lane lane = Lane::kLive) const;
 
+  // Whether a dial of `node` on the live lane waits for a TLS handshake, at either end. A call that has failed
+  // meanwhile shows nothing about its address. This ends within DialClock::kLongestWait of the other end's time.
+  bool ShakingHands(NodeId node) const;
   // Whether a long reply from `from` has begun to arrive on the live lane. Asking again would only queue behind it.
   bool LongReplyArriving(NodeId from) const;
 
   // Keeps live links to exactly these nodes open and exchanges heartbeats on them. Other links close when idle.
   void Watch(std::vector<NodeId> nodes);
   // Whether the link to `node` broke or was refused and has not worked since, or `node` is watched and has been silent
-  // for `suspect_after`. Time for which this process was itself paused does not count as silence.
+  // for `suspect_after`. Time for which this process was itself paused, or kept its dial waiting, is no silence.
   bool Suspected(NodeId node) const;
   // Zero if it is not.
   Duration SuspectedFor(NodeId node) const;

@@ -12,6 +12,10 @@ constexpr Duration kShortestWait = 20ms;
 // One dialled by each end, and a few that the other end has given up without this end knowing yet.
 constexpr size_t kMaxLinks = 6;
 
+Error NoLink(const Address& address, const Error& why) {
+  return {Code::kTimeout, fmt::format("no link to {}: {}", ToString(address), why.message)};
+}
+
 void Dismiss(Link& link, std::string why) {
   link.Retire();
   link.Close({Code::kStale, std::move(why)});
@@ -108,6 +112,12 @@ void Route::OnReady(Link& link) {
   if (!linked()) ChooseLink();
 }
 
+void Route::OnLate(Link& link, const Error& why) {
+  if (linked()) return;
+  FailWaiting(NoLink(link.address(), why));
+  observer_.OnBroken(lane_, link.address(), why);
+}
+
 void Route::OnHeard(Link& /*link*/) {
   if (!linked()) ChooseLink();
   observer_.OnHeard(lane_);
@@ -121,7 +131,7 @@ void Route::OnFrame(Link& link, const FrameHeader& header, const Bytes& body) {
 
 void Route::OnLost(Link& link, const Error& why) {
   const Address address = link.dialled() ? link.address() : address_.value_or(link.address());
-  const Error failure{Code::kTimeout, fmt::format("no link to {}: {}", ToString(address), why.message)};
+  const Error failure = NoLink(address, why);
   board_.calls.FailAllOn(&link, failure);
   std::erase_if(links_, [&link](const auto& other) { return other.get() == &link; });
   const bool was_current = current_ == &link;

@@ -39,7 +39,7 @@ class Route final : public Link::Owner {
 
     virtual void OnLinked(const Link& link) = 0;
     virtual void OnHeard(Lane lane) = 0;
-    // A link or a dial failed, and the lane has no other.
+    // A link failed, or a dial failed or is late, and the lane has no other.
     virtual void OnBroken(Lane lane, const Address& address, const Error& why) = 0;
   };
 
@@ -66,6 +66,10 @@ class Route final : public Link::Owner {
   // Of all links, as a reply goes back on the one that asked.
   size_t backlog() const;
   bool long_reply_arriving() const { return std::ranges::any_of(links_, &Link::long_reply_arriving); }
+  // That of its dial, if it has no link.
+  Stream::Holdup holdup() const {
+    return linked() || links_.empty() ? Stream::Holdup::kUnknown : links_.back()->holdup();
+  }
   bool HeardSince(Instant time) const {
     return std::ranges::any_of(links_, [time](const auto& link) { return link->heard_at() >= time; });
   }
@@ -77,6 +81,7 @@ class Route final : public Link::Owner {
   };
 
   void OnReady(Link& link) override;
+  void OnLate(Link& link, const Error& why) override;
   void OnHeard(Link& link) override;
   void OnFrame(Link& link, const FrameHeader& header, const Bytes& body) override;
   void OnEcho(Link& link, CallId call) override { board_.calls.OnEcho(call, &link); }

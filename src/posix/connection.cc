@@ -44,11 +44,7 @@ class Connection::Handle final : public Stream {
     if (TakesOutput()) self_->output_.AppendShared(std::move(bytes));
   }
 
-  size_t undelivered_bytes() const override {
-    int in_kernel = 0;
-    if (ioctl(self_->socket_.get(), SIOCOUTQ, &in_kernel) != 0) in_kernel = 0;
-    return queued_bytes() + static_cast<size_t>(in_kernel);
-  }
+  size_t undelivered_bytes() const override { return queued_bytes() + UnacknowledgedBytes(self_->socket_.get()); }
   size_t bytes_in_window() const override {
     tcp_info info{};
     socklen_t size = sizeof(info);
@@ -81,6 +77,12 @@ class Connection::Handle final : public Stream {
     return self_->local_.emplace(own.family() != AF_UNIX ? ToAddress(own) : Address());
   }
   void Trust() override { self_->strangers_ = nullptr; }
+  Holdup holdup() const override {
+    if (self_->handshake_) return self_->handshake_->holdup();
+    if (!self_->transport_ || IsPlain(*this)) return Holdup::kUnknown;
+    // Output that is still queued leaves at the end of this turn.
+    return UnacknowledgedBytes(self_->socket_.get()) == 0 ? Holdup::kThere : Holdup::kUnknown;
+  }
 
   static Connection& Of(const Stream& stream) { return *dynamic_cast<const Handle&>(stream).self_; }
 
@@ -99,6 +101,7 @@ std::unique_ptr<Stream> Connection::MakeStream() { return std::make_unique<Handl
 
 void Connection::Attach(Fd socket, std::unique_ptr<Transport> transport) {
   dialler_.reset();
+  handshake_.reset();
   if (auto watched = loop_.Watch(socket.get(), EPOLLIN, *this); !watched) {
     Fail(watched.error());
     return;
@@ -309,6 +312,7 @@ void Connection::SetInterest(uint32_t event, bool wanted) {
 
 void Connection::Close() {
   dialler_.reset();
+  handshake_.reset();
   if (socket_) {
     if (!loop_.halted() && transport_->Send(socket_.get(), output_) && output_.empty()) {
       transport_->EndOutput();

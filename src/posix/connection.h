@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "posix/event_loop.h"
+#include "posix/handshakes.h"
 #include "posix/input_buffer.h"
 #include "posix/loose_socket.h"
 #include "posix/stranger_turns.h"
@@ -53,8 +54,9 @@ class Connection final : public EventLoop::Watcher, public std::enable_shared_fr
   static std::optional<LooseSocket> Loosen(std::unique_ptr<Stream> stream);
   // Closes the socket. The handler hears of it in a task of its own.
   void Fail(Error why);
-  // Keeps whatever is connecting the socket or shaking hands, until Attach or the end.
-  void Hold(std::shared_ptr<void> dialler) { dialler_ = std::move(dialler); }
+  // These keep what is connecting the socket or shaking hands, until Attach or the end.
+  void HoldDialler(std::shared_ptr<void> dialler) { dialler_ = std::move(dialler); }
+  void HoldHandshake(std::shared_ptr<Handshakes::Pending> handshake) { handshake_ = std::move(handshake); }
 
  private:
   class Handle;
@@ -88,6 +90,7 @@ class Connection final : public EventLoop::Watcher, public std::enable_shared_fr
   Address remote_;
   std::optional<Address> local_;  // Once it has been asked for.
   std::shared_ptr<void> dialler_;
+  std::shared_ptr<Handshakes::Pending> handshake_;
   Fd socket_;
   std::unique_ptr<Transport> transport_;
   StreamHandler* handler_ = nullptr;

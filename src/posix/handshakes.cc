@@ -5,7 +5,9 @@
 namespace tercet::posix {
 
 // It is watched by the loop, or waits in a queue, or is with a worker: only ever one of those.
-class Handshakes::Handshake final : public EventLoop::Watcher, public std::enable_shared_from_this<Handshake> {
+class Handshakes::Handshake final : public Pending,
+                                    public EventLoop::Watcher,
+                                    public std::enable_shared_from_this<Handshake> {
  public:
   Handshake(Handshakes& owner, Fd socket, std::unique_ptr<Transport> transport, std::string host, Done done)
       : owner_(owner),
@@ -15,6 +17,12 @@ class Handshakes::Handshake final : public EventLoop::Watcher, public std::enabl
   ~Handshake() override {
     ends_->given_up = true;
     if (watched_) owner_.loop_.Unwatch(ends_->socket.get(), *this);
+  }
+
+  Stream::Holdup holdup() const override {
+    using enum Stream::Holdup;
+    if (!watched_) return kHere;
+    return UnacknowledgedBytes(ends_->socket.get()) == 0 ? kThere : kUnknown;
   }
 
   void Await(uint32_t events) {
@@ -82,14 +90,16 @@ class Handshakes::Handshake final : public EventLoop::Watcher, public std::enabl
   Lifetime life_;
 };
 
-std::shared_ptr<void> Handshakes::Accept(Fd socket, std::unique_ptr<Transport> transport, std::string host, Done done) {
+std::shared_ptr<Handshakes::Pending> Handshakes::Accept(Fd socket, std::unique_ptr<Transport> transport,
+                                                        std::string host, Done done) {
   const auto handshake =
       std::make_shared<Handshake>(*this, std::move(socket), std::move(transport), std::move(host), std::move(done));
   handshake->Await(EPOLLIN);
   return handshake;
 }
 
-std::shared_ptr<void> Handshakes::Dial(Fd socket, std::unique_ptr<Transport> transport, std::string host, Done done) {
+std::shared_ptr<Handshakes::Pending> Handshakes::Dial(Fd socket, std::unique_ptr<Transport> transport, std::string host,
+                                                      Done done) {
   const auto handshake =
       std::make_shared<Handshake>(*this, std::move(socket), std::move(transport), std::move(host), std::move(done));
   handshake->Dial();

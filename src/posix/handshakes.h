@@ -7,6 +7,7 @@
 #include "posix/host_queue.h"
 #include "posix/transport.h"
 #include "posix/worker_pool.h"
+#include "runtime/network.h"
 
 namespace tercet::posix {
 
@@ -20,12 +21,18 @@ class Handshakes {
  public:
   using Done = Callback<Fd, std::unique_ptr<Transport>>;
 
+  // Destroying it gives up.
+  class Pending {
+   public:
+    virtual ~Pending() = default;
+    virtual Stream::Holdup holdup() const = 0;
+  };
+
   explicit Handshakes(EventLoop& loop) : loop_(loop) {}
 
   // `done` gets the socket and the transport back in a later turn. If the handshake has failed, the transport says so.
-  // Destroying the result gives up.
-  std::shared_ptr<void> Accept(Fd socket, std::unique_ptr<Transport> transport, std::string host, Done done);
-  std::shared_ptr<void> Dial(Fd socket, std::unique_ptr<Transport> transport, std::string host, Done done);
+  std::shared_ptr<Pending> Accept(Fd socket, std::unique_ptr<Transport> transport, std::string host, Done done);
+  std::shared_ptr<Pending> Dial(Fd socket, std::unique_ptr<Transport> transport, std::string host, Done done);
   void Shutdown() { workers_.Shutdown(); }
 
  private:

@@ -62,7 +62,7 @@ std::unique_ptr<Stream> TcpNetwork::Adopt(LooseSocket loose, bool secure) {
   if (loose.tls) loose.tls->MoveTo(runtime_);
   if (secure && tls_ && !loose.tls) {
     auto transport = AcceptTls(runtime_, *tls_, loose.socket.get(), !connections_.read_room);
-    connection->Hold(
+    connection->HoldHandshake(
         handshakes_.Accept(std::move(loose.socket), std::move(transport), loose.remote.host, Attacher(*connection)));
   } else {
     connection->Adopt(std::move(loose));
@@ -94,10 +94,10 @@ std::unique_ptr<Stream> TcpNetwork::Dial(const Address& address, const TlsContex
     }
     if (tls == nullptr) return connection->Attach(std::move(*socket), std::make_unique<Transport>());
     auto transport = DialTls(runtime_, *tls, socket->get(), host);
-    connection->Hold(handshakes_.Dial(std::move(*socket), std::move(transport), host, Attacher(*connection)));
+    connection->HoldHandshake(handshakes_.Dial(std::move(*socket), std::move(transport), host, Attacher(*connection)));
   };
   const auto dialler = std::make_shared<Dialler>(loop_, source_, std::move(done));
-  connection->Hold(dialler);
+  connection->HoldDialler(dialler);
   dialler->Start(address, names_);
   return connection->MakeStream();
 }

@@ -11,6 +11,9 @@ class Runtime;
 
 namespace tercet::posix {
 
+// What the kernel has taken for the socket, and the other machine has not acknowledged.
+size_t UnacknowledgedBytes(int socket);
+
 // Moves one stream's bytes through a non-blocking socket. This is plain TCP; TLS overrides it.
 class Transport {
  public:

@@ -44,6 +44,13 @@ class StreamHandler {
 // A TCP connection. Destroying it closes it, after a last attempt to send what is queued.
 class Stream {
  public:
+  // What a stream with TLS waits for, if it has had no answer.
+  enum class Holdup : uint8_t {
+    kUnknown,  // Perhaps the network. Also for any stream without TLS.
+    kHere,     // A turn at this process's own handshakes.
+    kThere,    // The other process: its machine has acknowledged all that was sent.
+  };
+
   virtual ~Stream() = default;
 
   // Input is delivered only while there is a handler. A new handler is offered the unconsumed input.
@@ -73,6 +80,8 @@ class Stream {
   virtual Address local() const = 0;
   // Says that the other end has proved its right to be here. Until then, accepted streams share a little of each turn.
   virtual void Trust() {}
+  // It may cost a system call.
+  virtual Holdup holdup() const { return Holdup::kUnknown; }
 };
 
 // Destroying it stops listening.

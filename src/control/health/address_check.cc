@@ -83,8 +83,13 @@ void AddressCheck::Dial(const NodeInfo& info, Trial& trial) {
   trial.dialling = true;
   ++dialling_;
   runtime_.Count("control.address_dialled");
+  Ask(info);
+}
+
+void AddressCheck::Ask(const NodeInfo& info) {
   const NodeId alias = peers_.Alias(info.address, kOwnLink);
   peers_.Call(alias, Probe{}, kDialTimeout, life_.Bind([this, alias, info](const Result<Process>& answer) {
+    if (!answer && peers_.ShakingHands(alias)) return Ask(info);
     --dialling_;
     runtime_.Post(life_.Bind([this, alias] { peers_.HangUp(alias); }));
     Trial& ended = TrialOf(info);

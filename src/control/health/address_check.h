@@ -39,6 +39,7 @@ class AddressCheck {
   Trial& TrialOf(const NodeInfo& info);
   void Release(const NodeInfo& info);
   void Dial(const NodeInfo& info, Trial& trial);
+  void Ask(const NodeInfo& info);
 
   Runtime& runtime_;
   Peers& peers_;
