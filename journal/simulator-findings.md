@@ -192,4 +192,8 @@ With all those fixes, at 699104d, the 50,000 new seeds from 20,000,000 to 20,049
 Of seeds 1 to 1,300, run on three successive commits, one failed: seed 462 at 5583cf3d. A gateway refused one write as a possible repeat, and did not send it. Nothing was lost.
 The key's only recent writer had read `-UNCERTAIN` for it and `-CLUSTERDOWN` for its next request, and had closed four seconds before.
 We infer that this was the connection that the gateway saw close in order during a hand-over, with every request answered, but with no proof that the last reply was read.
-It is open whether the gateway or the checker is wrong. Later commits redraw the seed, so its passing there shows nothing, and no test reproduces this.
+Later commits redraw the seed, so its passing there shows nothing.
+
+**The gateway was wrong, and 1ca7ab65 had already fixed it** on another branch: [the probes of a hand-over counted as replies that the client was owed](every-start-asks.md).
+We replayed the seed at 5583cf3d. Exactly one client hung up during such probes, and its keys were quarantined 1.5 s later. With that commit's change applied only to that client, and only from that moment,
+the earlier hang-ups and quarantines stay the same, that quarantine is gone, and the seed passes. The test is `GatewayInDoubt.AClientThatClosesDuringTheProbesOfAHandOverIsOwedNothing`.

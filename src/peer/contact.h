@@ -26,6 +26,7 @@ class Contact final : public Route::Observer {
   void Tick(bool late);
 
   bool suspected() const { return suspected_; }
+  bool met() const { return remote_.has_value(); }
   Duration SuspectedFor() const;
   bool InTouchSince(Instant since) const;
   // Whether nobody has had a use for the node for so long that it can be forgotten.

@@ -192,6 +192,11 @@ bool Peers::ShakingHands(NodeId node) const {
   return found != impl_->contacts_.end() && found->second.route(Lane::kLive).holdup() != Stream::Holdup::kUnknown;
 }
 
+bool Peers::HasMet(NodeId node) const {
+  const auto found = impl_->contacts_.find(node);
+  return found != impl_->contacts_.end() && found->second.met();
+}
+
 bool Peers::LongReplyArriving(NodeId from) const {
   const auto found = impl_->contacts_.find(from);
   return found != impl_->contacts_.end() && found->second.route(Lane::kLive).long_reply_arriving();

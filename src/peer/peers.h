@@ -133,6 +133,8 @@ class Peers {
   // Whether a dial of `node` on the live lane waits for a TLS handshake, at either end. A call that has failed
   // meanwhile shows nothing about its address. This ends within DialClock::kLongestWait of the other end's time.
   bool ShakingHands(NodeId node) const;
+  // Whether it has had a link to `node`, and still remembers that.
+  bool HasMet(NodeId node) const;
   // Whether a long reply from `from` has begun to arrive on the live lane. Asking again would only queue behind it.
   bool LongReplyArriving(NodeId from) const;
 

@@ -110,6 +110,12 @@ def by_hand(cluster):
                 await_end(pid)
 
 
+def users_file(folder, names):
+    (folder / "users").touch(0o600)
+    (folder / "users").write_text("".join(f"user {name} on >secret ~* +@all\n" for name in names))
+    return {"users-file": folder / "users"}
+
+
 def seed(cluster, name="write-1"):
     return "{host}:{port}".format(**cluster.node(name))
 
