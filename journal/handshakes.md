@@ -33,5 +33,41 @@ And each failed dial cost three more handshakes: a detour, a probe and a new dir
 **What held.** For 30 s, 11,000 callers of a gateway and a node broke off at each step of TLS 1.2 and 1.3, by a close or a reset, in the middle of a record, or after sending 7 bytes at a time. The node was restarted three times meanwhile.
 No process crashed or kept descriptors, and all 895 honest clients got right answers. Reading found no race, and no thread sanitizer was run.
 
-**What is open (PR6).** After a node's restart on one core, 1,676 writes of 2,400 links got `-CLUSTERDOWN`; `tests/known/test_sidecars.py` shows it. After a stall of 2 s none failed, but the longest wait was 5.4 s in one run and 1.3 s in another, at a load of about 120.
+**What was open (PR6).** After a node's restart on one core, 1,676 writes of 2,400 links got `-CLUSTERDOWN`; see the next section. After a stall of 2 s none failed, but the longest wait was 5.4 s in one run and 1.3 s in another, at a load of about 120.
 The cure is fewer links: one for all of a thread's logins. That changes the protocol, and was not built.
+
+## Dials that were given up for waiting (PR6, and the failed dials of RM1)
+
+**The problem.** After the power cut of [fleet run 3](fleet-of-0.6.0.md), the leader blamed 71 of 113 nodes for their addresses. We made the same on one machine: 99 nodes with TLS and 256 shards on six cores, and the controller with etcd on a seventh, all killed and started at once.
+The leader blamed 68. Its messages from the fleet were not kept, so that the cause was the same there is an inference.
+
+**The cause.** Each node dials about 86 others. A dial was given up after a second, counted from its start, whether it had waited for the network, in our own queue of handshakes or in the other end's. It was made again 20 ms later, at the back of both queues.
+Once a queue is a second long, nearly every handshake is paid for and thrown away, and the queue never shrinks.
+
+**The rule** is in `DialClock`: a dial is given up only if a new one might do better. The stream says what it waits for.
+
+| It waits for | Then |
+|---|---|
+| Our own queue | The time counts for nothing: not toward giving up, suspicion or an address's misses. |
+| The other process, whose machine has acknowledged all that we sent | After the usual second, calls fail and the node is suspected, as before. But the dial goes on for 10 s, and the address check waits for its end. A neighbour that was never linked is not accused meanwhile. |
+| Anything else, or there is no TLS | As before. |
+
+| Restart of all | Dials | Given up | Nodes blamed | Links found broken; nodes found down or cut off | All shards serve |
+|---|---|---|---|---|---|
+| Before, two runs | 160,862 and 90,728 | 155,319 and 83,918 | 33 and 68 | 2,479; 290 and 3,348; 279 | Not in 45 s; the first run did not look |
+| Dials are kept, four runs | 9,435 to 11,275 | 0 to 57 | 0 | 1,778 to 2,728; 55 to 105 | Healthy after 35 s in one, and not serving after 45 s in another |
+| Also, no accusation before the first link | 6,482 | 0 | 0 | 0; 0 | After 11.5 s |
+
+Other work shared those cores, so the times are hints.
+
+**A wrong guess** was that this would cure PR6 too. With it alone 2,340 writes failed, against 1,469 before. The restarted node had opened 10,000 to 14,000 links in 20 to 30 s, where at most 2,400 were needed.
+The rest were scouts. While requests wait, a gateway also asks the nodes of its `--cluster` for the slot table, on a new link, every two seconds. That limit was for each login, so 12 threads sent up to 600 scouts a second to the one seed, which had just restarted.
+The limit is now for each thread. The node then opened 961 links in 20 s, no write failed, and none waited after the first 5 s. We did not try that change without the first.
+
+**Not built.** A cheaper key exchange: on this machine X25519 takes a twentieth of the time of P-384, but that is the operator's choice, and it would only move the cliff. Calling off one of two dials that cross would save up to half of the handshakes after a restart of all.
+
+**What it costs.** If a path passes small packets and loses large ones, a gateway with TLS takes its detour after 10 s, and not 1. If a frozen machine vanishes after it has taken a dial, that dial waits out its 10 s. A port that accepts and never answers is blamed after about 35 s, and not 6.
+
+**What is left.** A link still costs a node about 2 ms, so one core opens about 5,000 within the deadline.
+
+**Seen to fail.** With the earlier program, both tests of `tests/ops/test_handshakes.py` fail.

@@ -29,7 +29,7 @@ Three single faults and two new merge nodes also fell between seconds 320 and 55
 
 **The restart reassigned nearly everything because the leader's dials failed.** `AddressCheck` blames a node after three misses, however many other nodes miss too. Such a node counts as stalled, so `ChooseMerger` and `ReplaceBackups` replace it at once.
 Only 3 merge nodes and 7 backups were not blamed at second 695, and a stalled merger is replaced even by a node with no room. A new leader does not know the size of a shard until shards serve, so every backup had room too.
-The blame had left all holders by second 705. We don't know why the dials failed. All 113 nodes were then opening TLS links to the leader and to each other.
+The blame had left all holders by second 705. The dials [were given up while they waited for their handshakes](../handshakes.md#dials-that-were-given-up-for-waiting-pr6-and-the-failed-dials-of-rm1), most likely. All 113 nodes were then opening TLS links to the leader and to each other.
 
 **The shards did not go back.** A shard that is being copied may move only off a node with no share, or to a holder that this leader remembers among its last four. The overloaded nodes were not full, as they refuse files that don't fit.
 The merge node still had 202 shards at second 750, while ten others had none. A leader that can't dial makes way, and its successor remembers no former holder. Other nodes were blamed at 703 than at 695, which suggests that, but the logs end too early to show it.
