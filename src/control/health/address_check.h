@@ -40,6 +40,7 @@ class AddressCheck {
   bool ManyHoldersMiss() const;
   void Release(const NodeInfo& info);
   void Dial(const NodeInfo& info, Trial& trial);
+  void Ask(const NodeInfo& info);
 
   Runtime& runtime_;
   Peers& peers_;
