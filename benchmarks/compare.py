@@ -2,11 +2,12 @@
 """Runs the same workloads against Tercet and its peers, on the same cores and disk.
 
     benchmarks/compare.py --dir /srv/scratch --best               the default path's best rate at a p99 of 25 ms
+    benchmarks/compare.py --dir /srv/scratch --best --rate 750k   one long run at that rate, in place of the search
     benchmarks/compare.py --dir /srv/scratch --pair old/tercet    two programs side by side, for a busy machine
     benchmarks/compare.py --dir /srv/scratch                      every case, on every store
     benchmarks/compare.py --dir /srv/scratch --stores valkey tercet --cases rollout --runs 1
 
-The first two time what a deployment gets: a gateway, whose CPU counts, `--memory 4GiB` and a new cluster's shards.
+The first three time what a deployment gets: a gateway, whose CPU counts, `--memory 4GiB` and a new cluster's shards.
 See default_path.py. It prints a line for each run of each case, and then the median and range of each figure:
 
   rate, core   writes or requests a second, and for each core-second of all servers
@@ -18,6 +19,8 @@ See default_path.py. It prints a line for each run of each case, and then the me
   deep, peak   the mean and the peak of one copy's deep files, against the live data as compressed
   lz4          what the live data takes as compressed, for each of its bytes
   turns        how many times the run wrote as much as the live data
+  usual, slow  the median of the seconds' p99s, and how many of them passed --p99
+  stolen       core-seconds that the hypervisor withheld meanwhile. More than a few spoil the p99
 """
 
 import argparse
@@ -190,7 +193,7 @@ def main() -> None:
     parser.add_argument("--gateway", action="store_true", help="send the load through a gateway, on the servers' cores")
     parser.add_argument("--up", default="", help="more flags for `tercet local up`")
     parser.add_argument("--bench-flags", default="", help="more flags for `tercet bench`, such as --peer=tercet-0.1")
-    parser.add_argument("--rate", help="writes a second, in place of the closed loop of the pipelined write cases")
+    parser.add_argument("--rate", help="writes a second, in place of the search or of a pipelined case's closed loop")
     parser.add_argument("--surge-rate", default="200k", help="writes a second, which the surge multiplies by 3.3")
     parser.add_argument("--no-read-back", action="store_true", help="don't check every key on every copy at the end")
     parser.add_argument("--label", help="starts each line, in place of the store's name")

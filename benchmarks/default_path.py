@@ -7,9 +7,11 @@ import argparse
 import concurrent.futures
 import contextlib
 import math
+import os
 import re
 import statistics
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Any
 
 from cases import CASES, METERS, SURGE_FACTOR, SURGING, Case, Figures, best_pipes, figures_of, line_of
@@ -38,6 +40,11 @@ def default_flags(program: str) -> str:
     return f"--shards {found[1]} {memory}"
 
 
+def stolen_seconds() -> float:
+    """For how long the hypervisor has kept this machine's cores waiting, all added up."""
+    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
+
+
 class Load:
     """One case against one store. Each run goes on from the keys that the last one left."""
 
@@ -59,12 +66,17 @@ class Load:
     def at_rate(self, rate: float, warmup: int, seconds: int) -> Figures:
         """An open loop, whose latencies count from when a request was due."""
         asked = rate / SURGE_FACTOR if SURGING in self._case.flags else rate
+        stolen_before = stolen_seconds()
         result = self._run(f"--rate {asked:.0f}", warmup, seconds)
+        stolen = stolen_seconds() - stolen_before
         total = result["total"]
         gateway_us = 1e6 * total["cpu_seconds"].get("gateway", 0) / total["write"]["keys"]
         # BACKLOG is the generator's own, for a request that it could not send. The p99 counts those as late.
         errors = sum(count for kind, count in total["errors"].items() if kind != "BACKLOG")
-        return figures_of(result, self._case) | {"gateway_us": gateway_us, "errors": errors}
+        p99s = [second["write"]["p99_ms"] or math.inf for second in result["timeline"][warmup:]]
+        return figures_of(result, self._case) | {
+            "gateway_us": gateway_us, "errors": errors, "usual": statistics.median(p99s),
+            "slow": sum(p99 > self._options.p99 for p99 in p99s), "stolen": stolen}
 
     def read_back(self) -> None:
         if not self._options.no_read_back:
@@ -87,12 +99,23 @@ def loaded_cluster(name: str, program: str, port: int, flags: str, case: Case, t
         load.read_back()
 
 
+def keeps_up(rate: float, figures: Figures, options: argparse.Namespace) -> bool:
+    return figures["p99"] <= options.p99 and figures["errors"] == 0 and figures["rate"] >= 0.97 * rate
+
+
+def hold(load: Load, options: argparse.Namespace) -> tuple[Figures, bool]:
+    """A long run at --rate, and whether it kept to the p99."""
+    rate = count_of(options.rate)
+    figures = load.at_rate(rate, options.seconds // 6, options.seconds)
+    return figures, keeps_up(rate, figures, options)
+
+
 def search(load: Load, options: argparse.Namespace) -> tuple[Figures, bool]:
     """The last long run, and whether it kept to the p99."""
     def passes(title: str, rate: float, figures: Figures) -> bool:
-        good = figures["p99"] <= options.p99 and figures["errors"] == 0 and figures["rate"] >= 0.97 * rate
-        print(f"  {title} {rate:.0f}: p99 {figures['p99']:.1f} core {figures['core']:.0f}", "" if good else "missed",
-              flush=True)
+        good = keeps_up(rate, figures, options)
+        brief = {name: figures[name] for name in ("p99", "core", "usual", "slow", "stolen")}
+        print(f"  {title} {rate:.0f}:", line_of(brief), "" if good else "missed", flush=True)
         return good
 
     # This also fills the tops, so that all which follows runs through hand-offs and merges.
@@ -123,7 +146,7 @@ def best(options: argparse.Namespace) -> None:
                 load.read_back()
         with loaded_cluster("tercet", options.tercet, options.port, f"{BEST_NODES} {options.up}", case, case.clients,
                             options) as load:
-            figures, held = search(load, options)
+            figures, held = (hold if options.rate else search)(load, options)
         print(f"{options.label or 'tercet'} {name}:", line_of(figures))
         if rival:
             print(f"valkey {name}:", line_of(rival))

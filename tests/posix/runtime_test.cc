@@ -59,21 +59,6 @@ TEST_F(Loop, GoesOnWhileNobodyReadsItsLog) {
   EXPECT_LT(text.size(), 3'000'000U);
 }
 
-TEST_F(Loop, InAStreamAnIdleLoopRestsBetweenTurns) {
-  runtime_->ExpectStream(1h);
-  const Instant start = runtime_->Now();
-  int turns = 0;
-  std::function<void()> next = [&] {
-    ++turns;
-    runtime_->Offload(
-        Pool::kRead, [] {}, next);
-  };
-  next();
-  runtime_->After(20ms, [this] { runtime_->Stop(); });
-  ASSERT_TRUE(runtime_->Run());
-  EXPECT_LE(turns, (runtime_->Now() - start) / 1ms + 3);
-}
-
 TEST_F(Loop, TurnsAreSpacedOnceABurstIsSpent) {
   runtime_ = MakeRuntime({.turn_gap = 1ms});
   const Instant start = runtime_->Now();

@@ -5,15 +5,15 @@
 namespace tercet::whole::unhurried_reads_test {
 namespace {
 
-Shape Roomy() {
-  Shape shape{.shards = 4, .writes = 2, .merges = 1, .backups = 2};
+Shape Roomy(uint32_t merges) {
+  Shape shape{.shards = 4, .writes = 2, .merges = merges, .backups = 2};
   shape.settings.memtable_bytes = 8 * kMiB;
   return shape;
 }
 
 class ReadsBesideAStream : public GatewayScript {
  protected:
-  ReadsBesideAStream() : GatewayScript(Roomy()) {}
+  explicit ReadsBesideAStream(uint32_t merges = 1) : GatewayScript(Roomy(merges)) {}
 
   // Writes 100,000 keys a second, and runs `each` every half millisecond. The value of "k" counts those steps.
   void Stream(Duration length, const std::function<void()>& each) {
@@ -44,6 +44,31 @@ class ReadsBesideAStream : public GatewayScript {
   std::deque<std::pair<Instant, uint64_t>> asked;  // When, and what had been acknowledged.
   uint64_t steps = 0;
 };
+
+// It has 16 nodes.
+class ReadsInAWideCluster : public ReadsBesideAStream {
+ protected:
+  ReadsInAWideCluster() : ReadsBesideAStream(12) {}
+};
+
+TEST_F(ReadsBesideAStream, TheyWaitForOneBeatOnAnOwnerAndOnABackup) {
+  ReadAlong(3s);
+  EXPECT_LT(ReadAlong(200ms), 1ms) << world.counter("write.long_beats");
+}
+TEST_F(ReadsBesideAStream, B) {
+  ASSERT_EQ(reader.Call({"READONLY"}), "OK");
+  ReadAlong(200ms);
+  EXPECT_LT(ReadAlong(200ms), 1ms);
+}
+TEST_F(ReadsInAWideCluster, A) {
+  ReadAlong(3s);
+  EXPECT_LT(ReadAlong(200ms), 1ms) << world.counter("write.long_beats");
+}
+TEST_F(ReadsInAWideCluster, B) {
+  ASSERT_EQ(reader.Call({"READONLY"}), "OK");
+  ReadAlong(200ms);
+  EXPECT_LT(ReadAlong(200ms), 1ms);
+}
 
 TEST_F(ReadsBesideAStream, OnAnOwnerTheirEchoesGoWithTheRecordsAndTheirAcknowledgements) {
   ReadAlong(200ms);
