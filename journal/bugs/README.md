@@ -14,7 +14,6 @@ Each page says what was tried, or that nothing was. The [README](../../docs/know
 | R32, R47 | [A start in debt, and failures that were never explained](R32-R47-a-slow-start-and-failures-never-explained.md) |
 | R35, R38, R40 | [What the controller can't do, or can't see](R35-R38-R40-what-the-controller-cannot-do.md) |
 | R71 | [The bound for naming a thin link holds on most seeds only](R71-a-thin-link-may-first-pass-for-an-outage.md) |
-| HS1 | [A hot shard can make its owner pass for slow](HS1-a-hot-owner-passes-for-slow.md) |
 | R75 | [Random seeds missed some planted faults](R75-faults-that-only-scripts-catch.md) |
 | K37 | [A restore can't go on once its second has expired](K37-a-restore-outlasted-its-second.md) |
 | FW1, FW2 | [Frameworks that hide a refusal](FW1-FW2-frameworks-that-hide-a-refusal.md) |
@@ -642,3 +641,4 @@ Many of these pages end with a narrower case that is left.
 | ZU2 | [The upgrade's steps left the follower out](ZU2-the-upgrade-steps-left-the-follower-out.md) |
 | ZC1 | [A direct client's write passed one that was refused for the time](ZC1-a-direct-write-passed-one-refused-for-the-time.md) |
 | OU1 | [A gateway's container restarted with a new folder, and repeated writes ran twice](OU1-a-new-folder-hid-a-crash.md) |
+| HS1 | [A hot shard can make its owner pass for slow](HS1-a-hot-owner-passes-for-slow.md) |

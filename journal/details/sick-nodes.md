@@ -187,7 +187,7 @@ decided:
 | `relief` | The node keeps its duties because |
 |---|---|
 | `busy` | Its load may explain the delay. |
-| `indispensable` | Less than half of its role would be left. |
+| `indispensable` | Less than half of its role would be left, or the others [have no room](../headroom.md). |
 | `no-harm`, `too-brief` | Clients do not wait long, or have not done so for long. |
 | `not-its-fault` | Its clients wait for something else. |
 | `awaits-trial`, `futile` | Another node's relief has yet to help, or did not help. |

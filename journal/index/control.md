@@ -30,6 +30,7 @@ These are the [journal](../README.md)'s pages on failure detection, placement, s
 | [An etcd that takes smaller transactions](../etcd-transaction-size.md) | decision | current |
 | [Deciding that a node is down](../failure-detection.md) | decision | current |
 | [Handing a top over before a planned move](../hand-off-before-a-move.md) | decision | current |
+| [Relieving no more than the others can take](../headroom.md) | decision | current |
 | [Keeping a node's peers few](../locality.md) | decision | current |
 | [Names and machines](../machines.md) | decision | current |
 | [No more serving at format versions 2 and 3](../old-versions.md) | decision | current |
@@ -63,7 +64,6 @@ These are the [journal](../README.md)'s pages on failure detection, placement, s
 | Bug | State |
 |---|---|
 | [H5. A leader that was cut from some nodes kept its lease](../bugs/H5-a-cut-off-leader-keeps-its-lease.md) | fixed in part |
-| [HS1. A hot shard can make its owner pass for slow](../bugs/HS1-a-hot-owner-passes-for-slow.md) | open |
 | [A control plane that remembered nothing guessed (KN4, KN5, KN6)](../bugs/KN4-a-blank-control-plane-guessed.md) | fixed in part |
 | [O52. A backup whose link is too thin for its files never sheds them](../bugs/O52-a-thin-backup-keeps-its-files.md) | open |
 | [R2, R7. Copies can share a host or a rack that nobody has named](../bugs/R2-R7-hosts-and-racks-that-nobody-names.md) | fixed in part |
@@ -97,6 +97,7 @@ These are the [journal](../README.md)'s pages on failure detection, placement, s
 | [H7. An etcd that took 1.2 s stopped the control plane](../bugs/H7-a-slow-etcd.md) |
 | [H8. An unread stderr froze the process](../bugs/H8-an-unread-stderr.md) |
 | [HL3. After a stall, status and `salvage` gave an all-clear with no holder answering](../bugs/HL3-a-false-all-clear-after-a-stall.md) |
+| [HS1. A hot shard can make its owner pass for slow](../bugs/HS1-a-hot-owner-passes-for-slow.md) |
 | [I1. A host was two machines if only some of its nodes had `--machine`](../bugs/I1-a-machine-named-on-some-nodes.md) |
 | [I2. A stray space made a second zone](../bugs/I2-a-stray-space-made-a-zone.md) |
 | [I3. An empty node took the name of one with data](../bugs/I3-an-empty-node-took-a-name.md) |

@@ -24,6 +24,7 @@ These are the [journal](../README.md)'s pages on scans across shards, and walks 
 | [Scans behind many deletions](../dead-ranges.md) | decision | current |
 | [Scans that fail take turns](../failing-scans.md) | decision | current |
 | [Keeping a shard's tags across epochs](../kept-tags.md) | decision | current |
+| [Why a new owner is slow for a minute](../new-owners.md) | decision | current |
 | [Scans across shards: the cut, the directory and the roll call](../scan-cut.md) | decision | current |
 | [A small range in two round trips](../scans-in-two-round-trips.md) | decision | current |
 | [Scans that outlast changes of epoch](../scans-outlast-epochs.md) | decision | current |

@@ -101,8 +101,8 @@ struct Vitals {
   bool log_syncs = false;  // The probe beside its log works, whatever else fails or hangs.
   // Release 0.5.0 leaves these out.
   std::optional<uint64_t> stall_wait_us;  // See StallMeter.
-  uint64_t loop_busy_percent = 0;
-  uint64_t stolen_percent = 0;  // Of its whole machine. See StolenPercent.
+  uint64_t loop_busy_percent = 0;         // See Runtime::LoopBusyTime.
+  uint64_t stolen_percent = 0;            // Of its whole machine. See StolenPercent.
 };
 
 inline constexpr uint64_t kHungAfterUs = 2'000'000;

@@ -105,7 +105,7 @@ void ControlLeader::Tick() {
     balance_at_ = runtime_.Now() + kBalanceGapPerNode * static_cast<int64_t>(members_.roster().nodes().size());
     balancer_.Run();
   }
-  shards_.Tick(WorstCommitP99(members_.roster(), model_));
+  shards_.Tick(WorstCommitP99(members_.roster(), model_), members_.slow_node_detector().usual_disk_wait());
   liveness_poll_.Tick();
   ready_check_.Tick();
   operations_.Tick();

@@ -138,7 +138,7 @@ void SelfProbe::SampleLoop() {
 void SelfProbe::NoteWork() {
   const Duration length = runtime_.Now() - beat_at_;
   beat_at_ += length;
-  const Duration before = std::exchange(worked_, runtime_.LoopCpuTime());
+  const Duration before = std::exchange(worked_, runtime_.LoopBusyTime());
   work_.Add(
       std::chrono::duration_cast<Duration>((worked_ - before) * (Seconds(kBeat) / Seconds(std::max(length, kBeat)))));
   const MachineTimes earlier = std::exchange(machine_times_, runtime_.MachineCpuTimes());

@@ -73,9 +73,9 @@ class SelfProbe {
   Readings loop_, link_, disk_;
   std::array<Duration, 20> stalls_{};  // The worst lateness of the loop in each of the last beats.
   StallMeter stall_meter_;
-  Readings work_;  // The loop's CPU time in a beat.
+  Readings work_;  // The loop's busy time in a beat.
   Instant beat_at_ = runtime_.Now();
-  Duration worked_ = runtime_.LoopCpuTime();   // As of then.
+  Duration worked_ = runtime_.LoopBusyTime();  // As of then.
   std::array<uint64_t, 4> stolen_percents_{};  // In each of the last beats.
   MachineTimes machine_times_ = runtime_.MachineCpuTimes();
   size_t beats_ = 0;

@@ -83,6 +83,12 @@ MachineTimes ReadMachineTimes(const std::string& file) {
   return {.worked = tick * (user + nice + system + irq + soft_irq), .stolen = tick * steal};
 }
 
+Duration ReadThreadQueueTime(const std::string& file) {
+  int64_t ran_ns = 0, queued_ns = 0;
+  std::ifstream(file) >> ran_ns >> queued_ns;
+  return Duration(queued_ns);
+}
+
 uint64_t NamespaceOf(const std::string& kind) {
   struct stat space {};
   stat(("/proc/self/ns/" + kind).c_str(), &space);

@@ -17,6 +17,8 @@ Result<uint64_t> KernelId();
 
 // From a file in the form of /proc/stat. All zero if it can't be read.
 MachineTimes ReadMachineTimes(const std::string& file = "/proc/stat");
+// For how long the calling thread has waited for a core. Zero where the kernel does not tell.
+Duration ReadThreadQueueTime(const std::string& file = "/proc/thread-self/schedstat");
 
 // The inode of this process's namespace of a kind, such as "pid". A later namespace may have the same.
 uint64_t NamespaceOf(const std::string& kind);

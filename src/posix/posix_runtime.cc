@@ -9,6 +9,7 @@
 #include <ctime>
 
 #include "base/check.h"
+#include "posix/busy_time.h"
 #include "posix/data_folder.h"
 #include "posix/host.h"
 #include "posix/log_line.h"
@@ -77,6 +78,9 @@ class Impl final : public PosixRuntime {
   Instant Now() override { return BootClock(); }
   Duration WallClock() override { return std::chrono::system_clock::now().time_since_epoch(); }
   Duration LoopCpuTime() override { return posix::ThreadCpuTime(); }
+  Duration LoopBusyTime() override {
+    return busy_time_.Note(loop_->BusyTime(), posix::ThreadCpuTime() + ReadThreadQueueTime());
+  }
   MachineTimes MachineCpuTimes() override { return ReadMachineTimes(); }
 
   // The kernel starts the bound at its highest value, and lets it grow back to that if no daemon lowers it. The flag
@@ -157,6 +161,7 @@ class Impl final : public PosixRuntime {
   std::unique_ptr<TerminateSignal> terminate_;
   std::array<uint64_t, 32> random_{};
   size_t random_left_ = 0;
+  posix::BusyTime busy_time_;
   std::string halt_reason_;
 };
 

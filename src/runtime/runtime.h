@@ -48,6 +48,8 @@ class Runtime {
   virtual std::optional<Duration> WallClockBound() { return std::nullopt; }
   // The CPU time that the event loop has used so far.
   virtual Duration LoopCpuTime() = 0;
+  // For how long it has had work so far, whether it ran, waited for a core or had its core stolen.
+  virtual Duration LoopBusyTime() = 0;
   // All zero where the kernel does not tell.
   virtual MachineTimes MachineCpuTimes() { return {}; }
   virtual uint64_t Random() = 0;

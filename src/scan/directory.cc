@@ -49,7 +49,8 @@ Directory::Directory(Runtime& runtime, ScanSource& source, uint64_t most_bytes, 
       source_(source),
       most_bytes_(most_bytes),
       longest_wait_(longest_wait),
-      seed_(runtime.Random()) {}
+      seed_(runtime.Random()),
+      pace_(runtime) {}
 
 void Directory::AfterListing(Task scan) { waiting_ ? waiting_->push_back(std::move(scan)) : scan(); }
 
@@ -282,10 +283,13 @@ void Directory::ListMore() {
   }
 }
 
+// A few shards cost scans little while they are unlisted, so their listing can wait for a loop that is full of writes.
+Duration Directory::RestBeforePage() { return unlisted() > kManyShards || waiting_ ? Duration() : pace_.Rest(); }
+
 // Each page begins in a turn of its own, so a directory never changes inside a call on it.
 void Directory::ListFrom(ShardId shard, std::string start) {
   const Lifetime& life = content_->listing[shard].life;
-  runtime_.After({}, life.Bind([this, &life, shard, start = std::move(start)] {
+  runtime_.After(RestBeforePage(), life.Bind([this, &life, shard, start = std::move(start)] {
     source_.Read(shard,
                  {.range = KeyRange{start},
                   .limit = kKeysPerPage,
@@ -299,6 +303,7 @@ void Directory::ListFrom(ShardId shard, std::string start) {
 void Directory::OnListed(ShardId shard, Result<Answer> page) {
   if (!page) return EndListing(shard, State::kUnlisted);
   const std::optional<std::string> stop = TakeStop(page->rows);
+  pace_.NoteRows(page->rows.size());
   Part& part = content_->parts[shard];
   std::vector<PrintSet::Print>& prints = content_->listing[shard].prints;
   for (const Row& row : page->rows) {

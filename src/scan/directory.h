@@ -11,6 +11,7 @@
 
 #include "base/buffer.h"
 #include "runtime/runtime.h"
+#include "scan/listing_pace.h"
 #include "scan/print_set.h"
 #include "scan/reader.h"
 #include "scan/stem_set.h"
@@ -110,6 +111,7 @@ class Directory {
   void EndWaitAfter(Duration delay);
   void StopListing(ShardId shard);
   void ListMore();
+  Duration RestBeforePage();
   void ListFrom(ShardId shard, std::string start);
   void OnListed(ShardId shard, Result<Answer> page);
   void EndListing(ShardId shard, State outcome);
@@ -119,6 +121,7 @@ class Directory {
   const uint64_t most_bytes_;
   const Duration longest_wait_;
   const uint64_t seed_;
+  ListingPace pace_;
   std::unique_ptr<Content> content_;  // Null while no scan needs it.
   Instant asked_at_;
   size_t listing_width_ = 1;

@@ -83,8 +83,12 @@ void Loop::RunChargedTurn() {
   EndTurn();
   entered_ = false;
   const Duration owed = std::exchange(owed_, {});
-  scheduler_.After(owed, nullptr, [this, owed] {
-    if (!paused_) paid_ += owed;
+  const Duration length = owed * 100 / cost_.core_percent;
+  scheduler_.After(length, nullptr, [this, owed, length] {
+    if (!paused_) {
+      paid_ += owed;
+      occupied_ += length;
+    }
     busy_ = false;
     SendOutput();
     RunHeld();

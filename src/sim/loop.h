@@ -21,6 +21,8 @@ class Loop final : public Executor {
   bool charged() const { return cost_ != CpuCost(); }
   // For the turns that are over, but for those that a pause has overlaid.
   Duration paid() const { return paid_; }
+  // The same, with the time in which those turns waited for a core.
+  Duration occupied() const { return occupied_; }
   // Whether one of its tasks is on the stack.
   bool entered() const { return entered_; }
 
@@ -49,6 +51,7 @@ class Loop final : public Executor {
   const CpuCost& cost_;
   Duration owed_{};  // For this turn.
   Duration paid_{};
+  Duration occupied_{};
   bool busy_ = false;  // The last turn is being paid for.
   bool alive_ = true;
   bool paused_ = false;

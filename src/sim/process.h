@@ -52,6 +52,7 @@ class Process final : public Runtime {
   Duration WallClock() override { return surroundings_.TrueTime() + wall_clock_.error; }
   std::optional<Duration> WallClockBound() override { return wall_clock_.bound; }
   Duration LoopCpuTime() override { return loop_.paid(); }
+  Duration LoopBusyTime() override { return loop_.occupied(); }
   uint64_t Random() override { return surroundings_.scheduler.random().Next(); }
   void Post(Task task) override;
   void After(Duration delay, Task task) override;

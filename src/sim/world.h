@@ -17,9 +17,12 @@ struct CpuCost {
   Duration per_event{};
   Duration per_byte_read{};  // Of the input that handlers consume.
   Duration per_byte_written{};
+  int64_t core_percent = 100;  // How much of a core the loop gets while it has work.
 
   // In about the proportions of a real node, on which what is sent has been decided, logged and applied too.
-  static CpuCost Times(int64_t slower) { return {slower * 2us, slower * 1ns, slower * 8ns}; }
+  static CpuCost Times(int64_t slower, int64_t core_percent = 100) {
+    return {slower * 2us, slower * 1ns, slower * 8ns, core_percent};
+  }
   friend bool operator==(const CpuCost&, const CpuCost&) = default;
 };
 

@@ -64,6 +64,36 @@ TEST(ReliefRule, KeepsToItsRestraintsHoweverGreatTheHarm) {
   EXPECT_EQ(JudgeRelief(facts), Relief::kIndispensable);
 }
 
+TEST(ReliefRule, MovesNoMoreThanTheOthersHaveRoomForUnlessTheNodeStandsStill) {
+  ReliefFacts facts = Stalling(120ms, 300ms);
+  EXPECT_EQ(JudgeRelief(facts), Relief::kAll);
+  facts.room = Room::kForHalf;
+  EXPECT_EQ(JudgeRelief(facts), Relief::kHalf);
+  facts.room = Room::kNone;
+  EXPECT_EQ(JudgeRelief(facts), Relief::kIndispensable);
+  facts.slowness.idle = facts.slowness.delay = 200ms;
+  EXPECT_EQ(JudgeRelief(facts), Relief::kAll);
+}
+
+TEST(ReliefRule, JudgesANodeThatReturnsByItsProbesAloneAndWithTheSameExcuses) {
+  const auto verdict = [](const std::function<void(ReliefFacts&)>& change) {
+    ReliefFacts facts = Stalling(120ms, 0s, 0s);
+    facts.returning = facts.gained = true;
+    facts.restraint = Restraint::kQuiet;
+    change(facts);
+    return JudgeRelief(facts);
+  };
+  const Slowness link = FindSlowness({.link = 60ms}, {});
+  EXPECT_EQ(verdict([](ReliefFacts&) {}), Relief::kNoReturn);
+  EXPECT_EQ(verdict([&](ReliefFacts& facts) { facts.slowness = link; }), Relief::kNoReturn);
+  EXPECT_EQ(verdict([&](ReliefFacts& facts) { facts.slowness = link, facts.starved = true; }), Relief::kNoHarm);
+  EXPECT_EQ(verdict([](ReliefFacts& facts) { facts.slowness.delay = facts.slowness.idle = 60ms; }), Relief::kNoHarm);
+  EXPECT_EQ(verdict([](ReliefFacts& facts) { facts.room = Room::kNone; }), Relief::kNoHarm);
+  EXPECT_EQ(verdict([](ReliefFacts& facts) { facts.catching_up = true; }), Relief::kBusy);
+  EXPECT_EQ(verdict([](ReliefFacts& facts) { facts.overload = true; }), Relief::kBusy);
+  EXPECT_EQ(verdict([](ReliefFacts& facts) { facts.spared = false; }), Relief::kIndispensable);
+}
+
 Duration WaitBeside(Duration stall, Duration period, Duration length, Duration calm = {}) {
   StallMeter meter;
   Instant now;

@@ -15,27 +15,28 @@ TEST(Shard, ReadersAreNewsThoughTheOwnerNamedThemBeforeItsEpochWasActive) {
   shard.record.active = next;
   shard.of_active = Shard::Word{report, Instant()};
 
-  EXPECT_TRUE(shard.Hear(owner, report, 0s, Instant()).news);
+  EXPECT_TRUE(shard.Hear(owner, report, {}, Instant()).news);
   EXPECT_EQ(shard.readers, std::vector{backup});
-  EXPECT_FALSE(shard.Hear(owner, report, 0s, Instant()).news);
+  EXPECT_FALSE(shard.Hear(owner, report, {}, Instant()).news);
 }
 
-TEST(Shard, AnOwnerWithLongTurnsGetsLongerForAChangeButNotForEver) {
+TEST(Shard, AnOwnerWithLongTurnsOrSlowDisksGetsLongerForAChangeButNotForEver) {
   const Process owner{NodeId{1}};
   const Placement next{.epoch = {2}, .members = {owner}};
   for (const ShardPhase phase : {ShardPhase::kSealing, ShardPhase::kOpened}) {
-    const auto stalls_after = [&](Duration turn) {
+    const auto stalls_after = [&](Duration turn, Duration sync = 1ms) {
       Shard shard;
       shard.record.proposal = Proposal{next};
       if (phase == ShardPhase::kOpened) shard.Succeed(next);
       Instant now;
       for (; !shard.Stalled(now) && now < Instant(1min); now += 1s)
-        shard.Hear(owner, {.epoch = next.epoch, .phase = phase}, turn, now);
+        shard.Hear(owner, {.epoch = next.epoch, .phase = phase}, {turn, sync}, now);
       return Seconds(now - Instant());
     };
     EXPECT_EQ(stalls_after(1ms), 3);
     EXPECT_EQ(stalls_after(100ms), 9);
     EXPECT_EQ(stalls_after(5s), 10);
+    EXPECT_EQ(stalls_after(1ms, 300ms), 5);
   }
 }
 

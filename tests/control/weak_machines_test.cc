@@ -26,6 +26,8 @@ class StolenCores : public Examination {
                           .stall_wait_us = 0,
                           .loop_busy_percent = busy_percent,
                           .stolen_percent = Contains(stolen, name) ? 45 + percent / 10 : percent / 5};
+        if (weak_busy_percent && Contains(stolen, name))
+          VitalsOf(name).loop_busy_percent = std::min<uint64_t>(*weak_busy_percent * rig.Owned(name) / 4, 100);
         rig[name].node->base.load.commit_p99_us = (late ? 3100 : 930) * percent;
       }
       if (!weak.empty() && rig.Owned(weak.front()) > 0) ++seconds_with_shards;
@@ -33,7 +35,8 @@ class StolenCores : public Examination {
   }
 
   uint64_t busy_percent = 65;
-  std::vector<std::string> stolen;  // Their hypervisor says so.
+  std::optional<uint64_t> weak_busy_percent;  // What four shards ask of a loop whose time is stolen.
+  std::vector<std::string> stolen;            // Their hypervisor says so.
   int second = 0;
   int seconds_with_shards = 0;
 };
@@ -151,6 +154,46 @@ TEST_F(TwoNodesOnEachMachine, TimeThatIsStolenFromAllOrInShortSpellsMovesNothing
   for (const auto& [name, seat] : rig.seats()) stolen.push_back(name);
   Run(60, {});
   EXPECT_EQ(rig.proposals(), settled);
+}
+
+TEST_F(TwoNodesOnEachMachine, AWeakOneComesBackWhileTheOthersAreOverloadedAndAsFarAsItsLoopsHaveRoom) {
+  StartClients();
+  stolen = {"write-9", "write-10"};
+  Run(30, {});
+  ASSERT_EQ(rig.Owned("write-9") + rig.Owned("write-10"), 0);
+  busy_percent = 98;
+  weak_busy_percent = 160;
+  Run(4, {});
+  EXPECT_GT(rig.Owned("write-9") * rig.Owned("write-10"), 0);
+  Run(60, {});
+  EXPECT_EQ(rig.StatusOf("write-9")["capacity"], 0.5);
+  // A lull is no reason to empty it again.
+  busy_percent = 60;
+  Run(50, {});
+  EXPECT_EQ(cuts(), 2);
+  Run(30, {});
+  EXPECT_EQ(rig.Owned("write-9") + rig.Owned("write-10"), 0);
+}
+
+TEST_F(TwoNodesOnEachMachine, AWeakOneThatIsOverloadedLosesOnlyHalfIfTheOthersHaveNoRoomForMore) {
+  StartClients();
+  busy_percent = 75;
+  weak_busy_percent = 120;
+  stolen = {"write-9", "write-10"};
+  while (cuts() == 0 && second < 60) Run(1, {});
+  busy_percent = 90;
+  Run(120, {});
+  EXPECT_EQ(rig.StatusOf("write-9")["capacity"], 0.5);
+  EXPECT_EQ(cuts(), 2);
+}
+
+TEST_F(TwoNodesOnEachMachine, NoOverloadCallsBackANodeThatStandsStill) {
+  StartClients();
+  for (const auto& [name, seat] : rig.seats()) VitalsOf(name).loop_busy_percent = 98;
+  VitalsOf("write-9") = {.loop_delay_us = 200'000, .stall_wait_us = 400'000};
+  rig.world.RunFor(1min);
+  EXPECT_EQ(rig.Owned("write-9"), 0);
+  EXPECT_EQ(cuts(), 1);
 }
 
 TEST_F(TwoNodesOnEachMachine, StolenTimeThatSpreadsToAllNeverEmptiesASecondMachine) {

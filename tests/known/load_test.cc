@@ -5,7 +5,6 @@
 #include "known/promised.h"
 #include "whole/harness/open_load.h"
 #include "whole/harness/script.h"
-#include "whole/harness/under_load.h"
 
 namespace tercet::whole::load_test {
 namespace {
@@ -39,14 +38,6 @@ TEST_F(KnownLoad, ASurgeSendsNothingButWrites) {
   Overload();
   const OpenLoad::Tally tally = TallyOf(loads.front(), 15s);
   Promised(tally.refused > 0 || tally.longest < 5s, "writes wait for over 5 s, and none is refused");
-}
-
-using KnownNearTheLimit = NearTheLimit;
-
-TEST_F(KnownNearTheLimit, AHotShardMakesItsOwnersTurnsLong) {
-  if (Triggered()) loads.front().SetRate(6000);
-  world.RunUntil([this] { return world.counter("control.relieved") > 0; }, 40s);
-  Promised(world.counter("control.relieved") == 0, "a hot shard has cost a sound node its shards");
 }
 
 }  // namespace

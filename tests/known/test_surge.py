@@ -40,8 +40,3 @@ def test_debt_stays_within_its_limit_when_a_write_node_dies(tmp_path):
 @known("OV1", seconds=4, strict=True)
 def test_a_surge_of_nothing_but_writes_is_refused_in_time():
     simulate_with_control("ASurgeSendsNothingButWrites")
-
-
-@known("HS1", seconds=15, strict=True)
-def test_a_hot_shard_costs_no_sound_node_its_shards():
-    simulate_with_control("AHotShardMakesItsOwnersTurnsLong", shifts=12)

@@ -2,6 +2,7 @@
 
 #include <fstream>
 
+#include "posix/busy_time.h"
 #include "posix/fixture.h"
 
 namespace tercet::posix::host_test {
@@ -17,6 +18,18 @@ TEST(MachineTimes, StolenTimeCountsAgainstWhatTheMachineAskedFor) {
   EXPECT_EQ(StolenPercent({}, ReadMachineTimes(proc / "idle"), 1s), 1);
   EXPECT_EQ(StolenPercent(ReadMachineTimes(proc / "busy"), ReadMachineTimes(proc / "missing"), 1s), 0);
   EXPECT_GT(ReadMachineTimes().worked, 0s);
+}
+
+TEST(BusyTime, CountsTheWaitForACoreAndStolenTimeOnceEach) {
+  TempFolder proc;
+  std::ofstream(proc / "schedstat") << "600000000 300000000 17\n";
+  EXPECT_EQ(ReadThreadQueueTime(proc / "schedstat"), 300ms);
+  EXPECT_EQ(ReadThreadQueueTime(proc / "missing"), 0s);
+  BusyTime busy;
+  EXPECT_EQ(busy.Note(700ms, 900ms), 900ms);
+  EXPECT_EQ(busy.Note(1500ms, 1400ms), 1700ms);
+  EXPECT_EQ(busy.Note(1600ms, 700ms), 1800ms);
+  EXPECT_EQ(busy.Note(1700ms, 1600ms), 2000ms);
 }
 
 // Folders that look like those of block devices in sysfs.

@@ -34,7 +34,9 @@ class TagDirectory : public testing::Test, ScanSource {
   }
 
   sim::World world{1};
-  scan::Directory directory{world.AddHost("owner").Boot(), *this, 5 * kBytesOfAShard / 2, 1s};
+  sim::Host& host = world.AddHost("owner");
+  Runtime& runtime = host.Boot();
+  scan::Directory directory{runtime, *this, 5 * kBytesOfAShard / 2, 1s};
 
  private:
   void Read(ShardId shard, Query query, AnswerCallback done) override { done(Ask(data_[shard], query)); }
@@ -50,6 +52,24 @@ TEST_F(TagDirectory, AShardThatLeavesMakesRoomAtOnce) {
     directory.Forget(guest);
   }
   EXPECT_EQ(world.counter("scan.directory_full"), 0);
+}
+
+TEST_F(TagDirectory, AListingYieldsToAFullLoopAndStillEnds) {
+  host.ChargeForCpu({.per_event = 1ms});
+  Lifetime working;
+  std::function<void()> work = [&] { runtime.After({}, working.Bind([&] { work(); })); };
+  work();
+  world.RunFor(1s);
+  List({0});
+  world.RunFor(100ms);
+  EXPECT_EQ(world.counter("scan.shard_listed"), 0);
+  world.RunFor(1s);
+  EXPECT_EQ(world.counter("scan.shard_listed"), 1);
+  working.Reset();
+  world.RunFor(1s);
+  List({0, 1});
+  world.RunFor(20ms);
+  EXPECT_TRUE(FindsAll({0, 1}));
 }
 
 TEST_F(TagDirectory, AShardThatDidNotFitIsListedOnceThereIsRoom) {

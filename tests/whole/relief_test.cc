@@ -97,6 +97,12 @@ TEST_F(NearTheLimit, TheOwnerOfAHotShardIsNotRelieved) {
   EXPECT_EQ(cuts(), 0);
 }
 
+TEST_F(NearTheLimit, NoOwnerIsRelievedOfAShardThatIsFarTooHotForAny) {
+  loads.front().SetRate(6000);
+  world.RunFor(40s);
+  EXPECT_EQ(world.counter("control.relieved"), 0);
+}
+
 TEST_F(NearTheLimit, TheOwnerOfAHotShardIsRelievedIfItStallsToo) {
   loads.front().SetRate(600);
   world.RunFor(10s);
@@ -112,6 +118,36 @@ TEST_F(NearTheLimit, ANodeWhoseCpuIsFarSlowerIsRelieved) {
   EXPECT_TRUE(world.RunUntil([&] { return cuts() > 0; }, 8s));
   world.RunFor(10s);
   EXPECT_LT(LongestWaitIn(2s), 100ms);
+}
+
+// Each loop gets three fifths of a core. At the peak it runs for half of the time, and waits for the core for a third.
+class ShortOfCores : public UnderLoad {
+ protected:
+  static constexpr int64_t kPeakRate = 280;
+
+  void SetUp() override {
+    UnderLoad::SetUp();
+    for (const std::string& name : cluster.Nodes(Role::kWrite))
+      cluster.host(name).ChargeForCpu({.per_event = 2us, .per_byte_read = 400ns, .core_percent = 60});
+  }
+};
+
+TEST_F(ShortOfCores, ASlowOwnerKeepsItsShardsIfTheyWouldOverloadTheOthers) {
+  SetRate(kPeakRate);
+  world.RunFor(3s);
+  world.SlowHost(cluster.host("write-1"), {40ms});
+  EXPECT_LT(LongestWaitIn(12s), 1s);
+  EXPECT_EQ(cuts(), 0);
+}
+
+TEST_F(ShortOfCores, ARelievedOwnerComesBackWhenASurgeOverloadsTheOthers) {
+  cluster.host("write-1").ChargeForCpu({});
+  Stutter("write-1", 100ms, 140ms);
+  world.RunFor(20s);
+  ASSERT_EQ(Owned("write-1"), 0);
+  SetRate(kPeakRate);
+  world.RunFor(12s);
+  EXPECT_GT(Owned("write-1"), 0);
 }
 
 // A shard's clients may wait for over 100 ms at one owner and far less at the next.

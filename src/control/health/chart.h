@@ -28,7 +28,9 @@ struct Chart {
   LoadShare files{kFilePace};
   Backlog backlog;
   Weakness weakness;
-  Instant lagging_until;  // Its machine has lately seemed weak, so its share does not grow.
+  Instant lagging_until;   // Its machine has lately seemed weak, so its share does not grow.
+  Instant useless_until;   // No overload calls it back.
+  Instant recalled_until;  // One has lately done so.
   Instant examined_at;
   Instant usual_at;  // When it last did not stand out.
   Instant named_until;
@@ -41,8 +43,8 @@ struct Chart {
   Instant clients_until;              // It counts as having clients.
   Duration harmed_for{};
   Instant harmed_at;
-  Instant harm_noticed_at;  // Of this spell.
-  size_t shards = 0;        // That it owns, merges or backs up.
+  double excess_load = 0;  // What it has lately done beyond a fair load, in seconds of a peer's.
+  size_t shards = 0;       // That it owns, merges or backs up.
   // It has been gaining shards since then, and is working them in until then.
   Instant gaining_since;
   Instant gaining_until;
@@ -79,6 +81,7 @@ struct Patient {
 
 inline Duration FromMicroseconds(uint64_t us) { return std::chrono::microseconds(std::min<uint64_t>(us, 24h / 1us)); }
 
+inline double BusyShare(const Vitals& vitals) { return static_cast<double>(vitals.loop_busy_percent) / 100; }
 inline double RequestsOf(const Node& node) { return node.writes.rate() + node.reads.rate(); }
 inline double BytesOf(const Node& node) {
   return node.write_bytes.rate() + node.hand_off_bytes.rate() + node.copied_bytes.rate();

@@ -78,13 +78,25 @@ class LoadShare {
   // The node is well.
   void Climb(Instant now) {
     const Duration wait = level_ + 1 == failed_at_level_ ? patience_ : pace_.step;
-    if (full() || now - std::max(changed_at_, unwell_at_) < wait) return;
+    if (!full() && now - std::max(changed_at_, unwell_at_) >= wait) StepUp(now);
+  }
+
+  // The node is needed, well or not. Returns whether its share has grown.
+  bool Recall(Instant now) {
+    if (full() || now - changed_at_ < pace_.step) return false;
+    // An eighth would be of little help.
+    level_ = std::max<size_t>(level_, 1);
+    StepUp(now);
+    return true;
+  }
+
+ private:
+  void StepUp(Instant now) {
     ++level_;
     climbed_ = true;
     changed_at_ = now;
   }
 
- private:
   static constexpr std::array kShares = {0.0, 0.125, 0.25, 0.5, 1.0};
   static constexpr size_t kFull = kShares.size() - 1;
   static constexpr Duration kLongestPatience = 10min;

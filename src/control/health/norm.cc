@@ -57,8 +57,7 @@ void Survey(const std::vector<Patient>& patients, Duration elapsed, Instant now,
   norm.requests = median([](const Patient& patient) { return RequestsOf(*patient.node); });
   norm.bytes = median([](const Patient& patient) { return BytesOf(*patient.node); });
   norm.client_bytes = median([](const Patient& patient) { return patient.node->client_bytes.rate(); });
-  norm.busy =
-      median([](const Patient& patient) { return static_cast<double>(patient.vitals().loop_busy_percent) / 100; });
+  norm.busy = median([](const Patient& patient) { return BusyShare(patient.vitals()); });
   norm.stolen_percent = median([](const Patient& patient) { return patient.vitals().stolen_percent; });
   UpdateUsual(norm.wait, readings([](const Patient& patient) { return patient.wait; }), elapsed);
   for (const auto kind : {&Delays::loop, &Delays::link, &Delays::disk})

@@ -24,8 +24,6 @@ constexpr int kDelaysPerWait = 4;
 constexpr Duration kLongestProbe = kReportInterval;
 // A CPU quota stops a busy process for under 100 ms at a time.
 constexpr Duration kMostIdleOfLoad = 150ms;
-// Half the work would not bring a loop that is this late under kLeastHarm.
-constexpr Duration kHopelessDelay = 250ms;
 constexpr Duration kMostPatience = 10s;
 constexpr Duration kLeastPatience = 2s;
 
@@ -75,22 +73,29 @@ bool Harms(Duration wait, Duration usual) {
   return StandsOut(wait, usual, kLeastHarm) || wait > usual + kHopelessDelay;
 }
 
+bool StandsStill(const Slowness& slowness) { return slowness.idle >= kMostIdleOfLoad; }
+
 Relief JudgeRelief(const ReliefFacts& facts) {
   const auto [cause, delay, usual, idle] = facts.slowness;
   if (!facts.slowness) return Relief::kSound;
-  if (facts.overload && (cause != HealthFault::kSlowCpu || idle < kMostIdleOfLoad)) return Relief::kBusy;
+  if (facts.overload && (cause != HealthFault::kSlowCpu || !StandsStill(facts.slowness))) return Relief::kBusy;
   // Replays and listings take turns with requests, so alone they make no loop hopelessly late.
-  const bool burdened = (facts.gained && delay < kHopelessDelay) || facts.load > kFairLoad ||
-                        (cause == HealthFault::kSlowCpu && facts.peers_busy > kBusyLoop);
+  const bool burdened = (facts.gained && !facts.returning && delay < kHopelessDelay) || facts.load > kFairLoad ||
+                        (cause == HealthFault::kSlowCpu && (facts.catching_up || facts.peers_busy > kBusyLoop));
   // More requests make no stall longer, but they do fill the queue of a link or a disk.
   if (burdened && idle < kMostIdleOfLoad * (cause == HealthFault::kSlowCpu ? 1 : facts.load)) return Relief::kBusy;
   if (!facts.spared) return Relief::kIndispensable;
+  const bool room = facts.room == Room::kForAll || StandsStill(facts.slowness);
+  // A link that is slow without a share floods with one.
+  const bool thin_link = cause == HealthFault::kSlowLink && !facts.starved;
+  if (facts.returning && (thin_link || (room && Harms(delay, facts.usual_wait)))) return Relief::kNoReturn;
   if (!Harms(facts.wait, facts.usual_wait)) return Relief::kNoHarm;
   if (kDelaysPerWait * delay < std::min(facts.wait, kLongestProbe)) return Relief::kNotItsFault;
   if (facts.harmed_for < PatienceWith(facts.wait)) return Relief::kTooBrief;
   if (facts.restraint == Restraint::kOnTrial) return Relief::kAwaitsTrial;
   // A share that has come back in part must be able to go again.
   if (facts.restraint == Restraint::kQuiet && !facts.relieved) return Relief::kFutile;
+  if (!room) return facts.room == Room::kForHalf ? Relief::kHalf : Relief::kIndispensable;
   // Less work may be all that a weak CPU needs. It ends no stall, and makes no link or disk prompt.
   return cause == HealthFault::kSlowCpu && idle < kLeastHarm && delay < kHopelessDelay ? Relief::kHalf : Relief::kAll;
 }
@@ -115,6 +120,7 @@ ReliefText TextOf(Relief relief) {
       return {"futile", "the last relief of a slow node did not help"};
     case Relief::kHalf:
     case Relief::kAll:
+    case Relief::kNoReturn:
       return {"relieved", ""};
   }
   return {};

@@ -13,6 +13,10 @@
 //     it. While work stops the loops of several owners, every probe waits for some loop, so only idle stalls count.
 //  4. The harm has lasted for long enough to outweigh a move: from 10 s at 100 ms down to 2 s.
 //  5. Half of its role is left, no other machine's relief has yet to show that it helps, and none has lately failed to.
+//  6. The others have room for its work. Only a node that mostly stands still loses its shards without that.
+//
+// A node that is just back from an outage has lost its duties already, so keeping them away moves nothing. What would
+// harm clients is then enough, with no patience and no trial: 1, 4 and the trials of 5 give way to its probes alone.
 
 #include <cstdint>
 #include <string>
@@ -27,6 +31,8 @@ namespace tercet::control {
 inline constexpr double kFairLoad = 1.1;
 // Loops that are so busy have no room for another's share.
 inline constexpr double kBusyLoop = 0.7;
+// With half the work, a loop that is this late would still harm its clients.
+inline constexpr Duration kHopelessDelay = 250ms;
 
 // What a request meets at a node, by the node's probes.
 struct Delays {
@@ -63,17 +69,27 @@ enum class Restraint : uint8_t {
   kQuiet,    // One did not.
 };
 
+// For the work of the nodes that are to be relieved. See Headroom.
+enum class Room : uint8_t { kNone, kForHalf, kForAll };
+
+// Whether it stands idle for longer than any load makes it, and so is of no use even to a cluster that is overloaded.
+bool StandsStill(const Slowness& slowness);
+
 struct ReliefFacts {
   Slowness slowness;
-  Duration wait{};        // How long the slowest requests wait for the node. Zero if none depends on it.
-  Duration usual_wait{};  // For its peers.
-  Duration harmed_for{};  // For how long Harms has held of those two.
-  double load = 1;        // Against its peers'.
-  double peers_busy = 0;  // The share of the time that their loops work.
-  bool overload = false;  // Work has lately stopped the loops of several owners.
-  bool gained = false;    // It had just gained shards when it turned slow.
-  bool spared = true;     // Half of its role is sound without it.
-  bool relieved = false;  // It lacks a part of its share already.
+  Duration wait{};           // How long the slowest requests wait for the node. Zero if none depends on it.
+  Duration usual_wait{};     // For its peers.
+  Duration harmed_for{};     // For how long Harms has held of those two.
+  double load = 1;           // Against its peers'.
+  bool catching_up = false;  // Its loop is full, and has lately had or inherited more than a fair load.
+  double peers_busy = 0;     // The share of the time that their loops have work.
+  bool overload = false;     // Work has lately stopped the loops of several owners.
+  bool gained = false;       // It had just gained shards when it turned slow.
+  bool spared = true;        // Half of its role is sound without it.
+  bool relieved = false;     // It lacks a part of its share already.
+  bool returning = false;    // It is just back from an outage.
+  bool starved = false;      // Stolen time delays all its probes.
+  Room room = Room::kForAll;
   Restraint restraint = Restraint::kNone;
 };
 
@@ -90,6 +106,7 @@ enum class Relief : uint8_t {
   // It loses this much of it.
   kHalf,
   kAll,
+  kNoReturn,  // All, since an outage has taken it already.
 };
 
 Relief JudgeRelief(const ReliefFacts& facts);

@@ -37,8 +37,12 @@ constexpr Duration kTrailingProbation = 45s;
 // Loads far below these slow nobody, however unequal.
 constexpr double kTriflingRequests = 2000;
 constexpr double kTriflingBytes = 4.0 * kMiB;
+// At its peers' load, a node has worked this off in 20 s.
+constexpr double kMostExcessLoad = 20 * (kFairLoad - 1);
 // What a write node sends, against the bytes of its writes: the log twice, and hand-offs.
 constexpr double kLinkBytesPerByte = 3;
+// A node that was of no use, or failed at the share that it was called back to, is left alone for this long.
+constexpr Duration kRecallRest = 1min;
 // A trial can be wrong about a link with long round trips, so in the end the node gets another chance.
 constexpr Duration kLongestTrial = 10min;
 // By then the queue on a relieved link has drained, and a node that is still silent is simply down.
@@ -52,11 +56,21 @@ constexpr double kLeastReturnTrialRate = 128.0 * kKiB;
 constexpr double kMostReturnTrialRate = 8.0 * kMiB;
 
 // The sum that a ReliefTrial goes by. It leaves out the owners of other machines whose waits the relief can't have
-// caused: they were slow before it, or their time is stolen.
+// caused: they were slow before it, they are prompt and wait only as long as the vote of such a one takes, or their
+// time is stolen.
 Duration Harm(const std::vector<Patient>& owners, MachineId machine, Instant relieved_at) {
+  const auto slow_before = [&](const Patient& owner) {
+    return owner.machine() != machine && owner.chart->slow_since && owner.chart->usual_at < relieved_at;
+  };
+  Duration slowest_vote{};
+  for (const Patient& owner : owners) {
+    if (slow_before(owner) && owner.chart->duties.share() > 0)
+      slowest_vote = std::max({slowest_vote, owner.delays.loop, owner.delays.link, owner.delays.disk});
+  }
   Duration harm{};
   for (const Patient& owner : owners) {
-    const bool unrelated = owner.starved || (owner.chart->slow_since && owner.chart->usual_at < relieved_at);
+    const bool awaits_vote = !FindSlowness(owner.delays, {}) && owner.wait < kVotesPerCommit * slowest_vote;
+    const bool unrelated = owner.starved || slow_before(owner) || awaits_vote;
     if (Harms(owner.wait) && (owner.machine() == machine || !unrelated)) harm += owner.wait;
   }
   return harm;
@@ -117,6 +131,13 @@ bool SlowNodeDetector::InOutage(NodeId node) const {
 
 bool SlowNodeDetector::NewlyBack(NodeId node) const { return runtime_.Now() - detector_.Of(node).since < kFileGrace; }
 
+// One outage proves little against a backup, whose votes harm no client.
+bool SlowNodeDetector::Returning(const Node& node) const {
+  const Detector::Finding& finding = detector_.Of(node.id());
+  if (finding.outages > 1) return NewlyBack(node.id());
+  return finding.outages == 1 && node.info().role == Role::kWrite && runtime_.Now() - finding.since < kReturnTrial;
+}
+
 // A link that floods at once passes for a partition, and is prompt again by the time that its node is back.
 bool SlowNodeDetector::Unproven(const Node& node) const {
   const Detector::Finding& finding = detector_.Of(node.id());
@@ -167,8 +188,7 @@ void SlowNodeDetector::NoteOverload() {
     const Detector::Finding& finding = detector_.Of(id);
     const bool down = finding.health == Detector::Health::kDown;
     const bool stopped = down || FromMicroseconds(vitals.stalls.longest_us) >= kReportInterval;
-    if (stopped && static_cast<double>(vitals.loop_busy_percent) / 100 > kBusyLoop)
-      chart.swamped_until = (down ? finding.since : now) + kWorkingIn;
+    if (stopped && BusyShare(vitals) > kBusyLoop) chart.swamped_until = (down ? finding.since : now) + kWorkingIn;
     swamped += now < chart.swamped_until ? 1 : 0;
     owners += !down || now < chart.swamped_until ? 1 : 0;
   }
@@ -194,8 +214,13 @@ void SlowNodeDetector::OnReport(NodeId node, const NodeReport& report) {
   chart.outage_link_delay_us = in_outage ? std::max(chart.outage_link_delay_us, report.load.vitals.link_delay_us) : 0;
   // The word of an owner that is slow, or was cut off, says little of others. A loop that is late with work is not
   // named, but it too is late to feed its members and to hear them.
-  if (chart.slow_since || in_outage || Harms(DelaysOf(report.load.vitals).loop)) return;
+  const bool late = Harms(DelaysOf(report.load.vitals).loop);
+  if (late && roster_.Find(node)->info().role == Role::kWrite) late_owner_until_ = now + kOutageEcho;
+  if (chart.slow_since || in_outage || late) return;
   for (const ShardReport& shard : report.shards) {
+    if (shard.lagging.empty()) continue;
+    // A new member may be waiting to copy the log from a former owner.
+    if (!shard.log_copied && now < late_owner_until_) continue;
     for (const NodeId id : shard.lagging) {
       const Node* member = roster_.Find(id);
       if (member != nullptr && !InOutage(id)) ChartOf(*member).trailing_until = now + kReportLife;
@@ -243,6 +268,7 @@ void SlowNodeDetector::Tick() {
     for (Patient& patient : by_role[role]) patient.starved = Starved(patient, PeersOf(patient));
   }
   const std::vector<Patient>& owners = by_role[static_cast<size_t>(Role::kWrite)];
+  headroom_.Note(owners, norms_[static_cast<size_t>(Role::kWrite)], ticked_at_);
   for (const Role role : {Role::kWrite, Role::kBackup}) NoteTrial(role, owners, owner_unheard, elapsed);
   for (size_t role = 0; role < by_role.size(); ++role) {
     BenchWeakMachine(by_role[role], norms_[role], owners);
@@ -300,9 +326,10 @@ Restraint SlowNodeDetector::RestraintOn(const Patient& patient) const {
   const ReliefTrial& trial = trials_.Of(patient.role());
   const Chart& chart = *patient.chart;
   if (trial.restraint() == Restraint::kOnTrial && trial.machine() == patient.machine()) {
-    // If half of its own share has not helped by now, load is not the cause.
-    const bool free = trial.node() == patient.node->id() ? ticked_at_ - chart.duties.changed_at() >= kDutyPace.step
-                                                         : patient.starved || chart.usual_at < trial.began();
+    const bool half_failed =
+        ticked_at_ - chart.duties.changed_at() >= kDutyPace.step || patient.delays.loop >= kHopelessDelay;
+    const bool free =
+        trial.node() == patient.node->id() ? half_failed : patient.starved || chart.usual_at < trial.began();
     if (free) return Restraint::kNone;
   }
   return trials_.RestraintOn(patient.role());
@@ -311,15 +338,15 @@ Restraint SlowNodeDetector::RestraintOn(const Patient& patient) const {
 void SlowNodeDetector::BenchWeakMachine(const std::vector<Patient>& patients, const Norm& norm,
                                         const std::vector<Patient>& owners) {
   if (overload_ || norms_[static_cast<size_t>(Role::kWrite)].requests == 0) return;
-  const std::vector<const Patient*> weak = FindWeakMachine(
-      patients, norm, [this](const Patient& patient) { return RestraintOn(patient); }, ticked_at_);
+  const auto [weak, loses_all] = FindWeakMachine(
+      patients, norm, headroom_, [this](const Patient& patient) { return RestraintOn(patient); }, ticked_at_);
   // Stolen time shows without load, so it needs neither a trial nor a blind wait to find out whether it is still there.
   const bool stolen =
       std::ranges::any_of(weak, [&norm](const Patient* each) { return StolenTimeExplains(*each, norm); });
   Duration wait{};
   for (const Patient* patient : weak) {
     Chart& chart = *patient->chart;
-    stolen ? chart.duties.Cut(ticked_at_, true) : chart.duties.Bench(ticked_at_);
+    stolen || !loses_all ? chart.duties.Cut(ticked_at_, loses_all) : chart.duties.Bench(ticked_at_);
     chart.weakness.NoteRelief();
     chart.relieved = true;
     BlameWeakness(*patient, norm);
@@ -372,7 +399,12 @@ ReliefFacts SlowNodeDetector::FactsOf(const Patient& patient, const Norm& norm, 
                     .peers_busy = norm.busy,
                     .overload = overload_,
                     .relieved = !chart.duties.full(),
+                    .returning = Returning(node),
+                    .starved = patient.starved,
                     .restraint = RestraintOn(patient)};
+  if (facts.slowness) facts.room = headroom_.RoomFor(std::array{&patient});
+  // Peers whose clients wait for no longer than it stalls may be waiting for its votes, and are then no measure.
+  if (Harms(facts.slowness.idle) && facts.usual_wait < facts.slowness.idle) facts.usual_wait = {};
   if (facts.slowness && !Harms(facts.wait, facts.usual_wait)) {
     if (const Duration wait = WaitForVotes(node, facts.slowness.delay); Harms(wait)) {
       facts.wait = wait;
@@ -380,7 +412,6 @@ ReliefFacts SlowNodeDetector::FactsOf(const Patient& patient, const Norm& norm, 
     }
   }
   if (Harms(facts.wait, facts.usual_wait)) {
-    if (chart.harmed_for == Duration()) chart.harm_noticed_at = now;
     // A commit is reported only when it ends, and its client was harmed for all that time.
     chart.harmed_for = std::max(chart.harmed_for + elapsed, FromMicroseconds(node.report.load.commit_p99_us));
     // A link's part of the wait shows only once it has lasted for that long.
@@ -398,10 +429,16 @@ ReliefFacts SlowNodeDetector::FactsOf(const Patient& patient, const Norm& norm, 
                          ratio(node.client_bytes.rate(), norm.client_bytes, kTriflingBytes)});
   if (!facts.slowness || facts.slowness.cause == HealthFault::kSlowCpu)
     facts.load = std::max(facts.load, ratio(RequestsOf(node), norm.requests, kTriflingRequests));
+  // A swamped loop serves next to nothing in some reports, and its work outlasts the requests and even the shard.
+  chart.excess_load = std::clamp(chart.excess_load + (facts.load - kFairLoad) * Seconds(elapsed), 0.0, kMostExcessLoad);
+  if (patient.role() == Role::kWrite && chart.excess_load > kMostExcessLoad / 2) hot_shard_until_ = now + kWorkingIn;
   // The shards that a relieved node gets back are its test, and no excuse.
   const bool relapse = chart.relieved && now - chart.duties.changed_at() < 2 * kWorkingIn;
   const Instant turned_slow = chart.slow_since.value_or(chart.usual_at);
   facts.gained = now < chart.gaining_until && chart.gaining_since <= turned_slow && !relapse;
+  // The heir of a hot shard has its long log to replay before it serves anything.
+  const bool overworked = chart.excess_load > 0 || (facts.gained && now < hot_shard_until_);
+  facts.catching_up = overworked && BusyShare(patient.vitals()) > kBusyLoop;
 
   facts.spared =
       norm.sound - std::min<size_t>(norm.sound, patient.sound(now) ? 1 : 0) >= std::max<size_t>(norm.nodes / 2, 1);
@@ -443,7 +480,6 @@ bool SlowNodeDetector::TakeVotesOfTrailer(const Patient& patient, Norm& norm, bo
 void SlowNodeDetector::RationDuties(const Patient& patient, Norm& norm, const std::vector<Patient>& owners,
                                     Duration elapsed) {
   const Instant now = runtime_.Now();
-  const Node& node = *patient.node;
   Chart& chart = *patient.chart;
   Diagnosis& diagnosis = chart.diagnosis;
   const ReliefFacts facts = FactsOf(patient, norm, elapsed);
@@ -453,25 +489,14 @@ void SlowNodeDetector::RationDuties(const Patient& patient, Norm& norm, const st
   diagnosis.wait = facts.wait;
 
   const double share = chart.duties.share();
-  // A node that is back from an outage has lost its duties already, so it costs nothing to keep them away.
-  const unsigned outages = detector_.Of(node.id()).outages;
-  const bool bad_return =
-      cause == HealthFault::kSlowLink && !overload_ && (Unproven(node) || (outages > 1 && NewlyBack(node.id())));
-  // So has one whose late loop passed for a crash. It harms nobody now, but would as soon as it got a shard back.
-  const bool would_harm = node.info().role == Role::kWrite && chart.shards == 0 && cause == HealthFault::kSlowCpu &&
-                          diagnosis.relief == Relief::kNoHarm && Harms(facts.slowness.delay, facts.usual_wait);
-  // Nor need a late loop last, if it harmed clients before it passed for a crash. Each failover would end its spell.
-  const bool harms_again = node.info().role == Role::kWrite && InOutage(node.id()) && chart.harmed_for > Duration() &&
-                           chart.harm_noticed_at < detector_.Of(node.id()).since &&
-                           Harms(patient.delays.loop, norm.delays.loop) && !overload_ && facts.load <= kFairLoad &&
-                           norm.busy <= kBusyLoop;
   if (!overload_) NoteWeakness(patient, norm, facts.load, elapsed, now);
-  if ((bad_return || would_harm || harms_again) && facts.spared) {
+  if (diagnosis.relief == Relief::kNoReturn) {
     chart.duties.Cut(now, true);
-    if (!facts.slowness) Blame(diagnosis, HealthFault::kSlowCpu, "its late loop passed for a crash");
   } else if (diagnosis.relief >= Relief::kHalf) {
     const bool halved = !chart.duties.full() && chart.slow_since && *chart.slow_since <= chart.duties.changed_at();
-    if (chart.duties.benched(now)) {
+    if (diagnosis.relief == Relief::kHalf && facts.room != Room::kForAll) {
+      chart.duties.Cut(now, false);
+    } else if (chart.duties.benched(now)) {
       chart.duties.Bench(now);
       chart.weakness.NoteRelief();
     } else {
@@ -506,6 +531,22 @@ void SlowNodeDetector::RationDuties(const Patient& patient, Norm& norm, const st
   } else if (now >= chart.lagging_until) {
     chart.duties.Climb(now);
   }
+  RecallIfNeeded(patient, facts.slowness);
+}
+
+void SlowNodeDetector::RecallIfNeeded(const Patient& patient, const Slowness& slowness) {
+  const Instant now = runtime_.Now();
+  Chart& chart = *patient.chart;
+  const bool floods = chart.diagnosis.trial_bytes_per_second > 0 && chart.diagnosis.link_stands_out;
+  const bool relapsed = chart.duties.share() < chart.diagnosis.capacity && now < chart.recalled_until;
+  if (StandsStill(slowness) || floods || relapsed) chart.useless_until = now + kRecallRest;
+  if (now < chart.useless_until || InOutage(patient.node->id())) return;
+  if (!headroom_.Needs(patient) || !chart.duties.Recall(now)) return;
+  chart.recalled_until = now + kRecallRest;
+  headroom_.NoteRecall();
+  runtime_.Count("control.recalled");
+  runtime_.Log(Severity::kWarning, fmt::format("{} gets duties back, since the other write nodes are overloaded",
+                                               patient.node->info().name));
 }
 
 // Files that a merge node lacks may be lost.

@@ -6,6 +6,7 @@
 
 #include "control/health/chart.h"
 #include "control/health/detector.h"
+#include "control/health/headroom.h"
 #include "control/health/norm.h"
 #include "control/health/relief_trial.h"
 #include "control/nodes/roster.h"
@@ -30,6 +31,8 @@ class SlowNodeDetector {
   Ration RationOf(NodeId node) const;
   // Whether it is back from what may have been a flood of its link, and has yet to pass a trial.
   bool Unproven(const Node& node) const;
+  // How long a small write and its sync take on most nodes.
+  Duration usual_disk_wait() const { return usual_disk_wait_; }
 
  private:
   Chart& ChartOf(const Node& node);
@@ -37,6 +40,8 @@ class SlowNodeDetector {
   bool InOutage(NodeId node) const;
   // Whether it came back so lately that it must be expected to have a log to work off.
   bool NewlyBack(NodeId node) const;
+  // As in ReliefFacts.
+  bool Returning(const Node& node) const;
   uint64_t LinkDelayOf(const Node& node, const Chart& chart) const;
   Patient Admit(const Node& node);
   void NoteOverload();
@@ -55,6 +60,7 @@ class SlowNodeDetector {
   ReliefFacts FactsOf(const Patient& patient, const Norm& norm, Duration elapsed);
   void Name(Chart& chart, HealthFault cause, std::string evidence);
   void RationDuties(const Patient& patient, Norm& norm, const std::vector<Patient>& owners, Duration elapsed);
+  void RecallIfNeeded(const Patient& patient, const Slowness& slowness);
   bool TakeVotesOfTrailer(const Patient& patient, Norm& norm, bool spared);
   // Whether the holder may be why another gets no files.
   bool MayWithholdFiles(const Node& node) const;
@@ -69,10 +75,13 @@ class SlowNodeDetector {
   Norm norm_of_all_;
   size_t withholders_ = 0;
   ReliefTrials trials_;
+  Headroom headroom_;
   Duration usual_disk_wait_{};
-  Duration surge_{};       // How late the loops of the busiest role run, of those that have several nodes.
-  bool overload_ = false;  // As in ReliefFacts.
-  bool laid_out_ = false;  // Shards had owners at the last tick.
+  Duration surge_{};          // How late the loops of the busiest role run, of those that have several nodes.
+  bool overload_ = false;     // As in ReliefFacts.
+  Instant late_owner_until_;  // The loop of some write node has lately been late enough to harm.
+  Instant hot_shard_until_;   // Some owner has lately had far more than a fair load.
+  bool laid_out_ = false;     // Shards had owners at the last tick.
   Instant ticked_at_;
 };
 

@@ -20,7 +20,6 @@ constexpr Duration kLeastWait = 100ms;
 // The probes are means, and the wait is a p99.
 constexpr int kLagsPerWait = 8;
 constexpr size_t kMachinesForEachRelieved = 8;
-constexpr double kMostBusy = 0.9;
 
 // A lack of CPU shows in the two probes by turns.
 Duration LagOf(const Delays& delays) { return delays.loop + delays.link; }
@@ -65,26 +64,18 @@ bool MayLoseDuties(const Patient& patient, Restraint restraint, Instant now) {
   return patient.starved || LacksShare(&patient) || patient.chart->duties.benched(now);
 }
 
-// Whether the other machines can take all the work of the `leaving` nodes of this one.
-bool CanBeSpared(const std::map<MachineId, Siblings>& machines, const Siblings& leaving, const Norm& norm,
-                 Instant now) {
+// How much of the work of the `leaving` nodes of this machine the other machines are to take.
+Room RoomElsewhere(const std::map<MachineId, Siblings>& machines, const Siblings& leaving, const Norm& norm,
+                   const Headroom& headroom, Instant now) {
   size_t relieved_machines = 0;
-  size_t working = 0;
   size_t sound = 0;
   for (const auto& [machine, siblings] : machines) {
     if (machine != leaving.front()->machine() && std::ranges::any_of(siblings, LacksMostOfShare)) ++relieved_machines;
-    for (const Patient* patient : siblings) {
-      if (Contains(leaving, patient)) continue;
-      working += LacksShare(patient) ? 0 : 1;
-      sound += patient->sound(now) ? 1 : 0;
-    }
+    for (const Patient* patient : siblings) sound += !Contains(leaving, patient) && patient->sound(now) ? 1 : 0;
   }
-  // A backup leaves only its votes, which are little work.
-  const bool room =
-      leaving.front()->role() != Role::kWrite ||
-      norm.busy * static_cast<double>(working + leaving.size()) < kMostBusy * static_cast<double>(working);
-  return room && relieved_machines * kMachinesForEachRelieved < machines.size() &&
-         sound >= std::max<size_t>(norm.nodes / 2, 1);
+  if (sound < std::max<size_t>(norm.nodes / 2, 1)) return Room::kNone;
+  const bool may_be_emptied = relieved_machines * kMachinesForEachRelieved < machines.size();
+  return headroom.RoomFor(leaving, may_be_emptied ? Room::kForAll : Room::kForHalf);
 }
 
 }  // namespace
@@ -114,8 +105,8 @@ void NoteWeakness(const Patient& patient, const Norm& norm, double load, Duratio
   chart.weakness.Note(patient.starved || (lags && !excused && Drags(patient, norm)), elapsed);
 }
 
-std::vector<const Patient*> FindWeakMachine(const std::vector<Patient>& patients, const Norm& norm,
-                                            const std::function<Restraint(const Patient&)>& restraint_on, Instant now) {
+WeakMachine FindWeakMachine(const std::vector<Patient>& patients, const Norm& norm, const Headroom& headroom,
+                            const std::function<Restraint(const Patient&)>& restraint_on, Instant now) {
   // A merge node has nothing but files, which are dear to move. Readers go around it once it is named.
   const auto urges = [&](const Patient* patient) {
     return patient->role() != Role::kMerge && patient->chart->weakness.shows() && HasDutiesToLose(patient) &&
@@ -130,7 +121,8 @@ std::vector<const Patient*> FindWeakMachine(const std::vector<Patient>& patients
     if (!ProvenWeak(siblings) || std::ranges::none_of(siblings, urges)) continue;
     Siblings leaving;
     std::ranges::copy_if(siblings, std::back_inserter(leaving), HasDutiesToLose);
-    if (CanBeSpared(machines, leaving, norm, now)) return leaving;
+    const Room room = RoomElsewhere(machines, leaving, norm, headroom, now);
+    if (room != Room::kNone) return {leaving, room == Room::kForAll};
   }
   return {};
 }

@@ -13,6 +13,7 @@
 #include <string>
 #include <vector>
 
+#include "control/health/headroom.h"
 #include "control/health/norm.h"
 
 namespace tercet::control {
@@ -26,9 +27,14 @@ std::string DescribeStolenTime(const Patient& patient, const Norm& peers);
 // `load` is as in ReliefFacts.
 void NoteWeakness(const Patient& patient, const Norm& norm, double load, Duration elapsed, Instant now);
 
-// Of the nodes of one role, those that must lose their duties now. They are all on one machine.
-std::vector<const Patient*> FindWeakMachine(const std::vector<Patient>& patients, const Norm& norm,
-                                            const std::function<Restraint(const Patient&)>& restraint_on, Instant now);
+struct WeakMachine {
+  std::vector<const Patient*> nodes;
+  bool loses_all = true;  // Or else half, since the others can take no more.
+};
+
+// Of the nodes of one role, those that must lose duties now.
+WeakMachine FindWeakMachine(const std::vector<Patient>& patients, const Norm& norm, const Headroom& headroom,
+                            const std::function<Restraint(const Patient&)>& restraint_on, Instant now);
 void BlameWeakness(const Patient& patient, const Norm& norm);
 
 }  // namespace tercet::control

@@ -55,6 +55,8 @@ class ChangeBudget {
   void Hurry(bool on) { hurried_ = on; }
 
   size_t places() const;
+  // Each counts for a few seconds at most.
+  bool any_at_leisure() const { return !at_leisure_.empty(); }
   size_t nodes_remembered() const { return accounts_.size(); }
 
  private:

@@ -8,8 +8,10 @@ namespace {
 
 // Doubles with each attempt, so that an epoch change that is merely slow gets through in the end.
 constexpr Duration kStalledAfter = 2s;
-// A change takes many turns of the new owner's loop, and another proposal would only make it start again.
+// A change takes many turns of the new owner's loop and several syncs, and another proposal would only make it start
+// again.
 constexpr int kTurnsPerChange = 64;
+constexpr int kSyncsPerChange = 8;
 constexpr Duration kLongestChange = 8s;
 constexpr Duration kFirstBackoff = 10ms;
 // A member that returns in this time settles the matter for certain.
@@ -55,12 +57,13 @@ void Shard::Succeed(Placement next) {
   confirmation = {};
 }
 
-Shard::Heard Shard::Hear(const Process& from, const ShardReport& report, Duration turn, Instant now) {
+Shard::Heard Shard::Hear(const Process& from, const ShardReport& report, const Pace& pace, Instant now) {
   const uint64_t highest = std::max(report.highest_epoch, report.epoch.number);
   const bool known = highest <= std::exchange(highest_epoch, std::max(highest_epoch, highest));
   const bool serves = report.phase == ShardPhase::kServing;
   if (serves) reached = std::max(reached, CommitPoint{report.epoch, report.commit});
-  const bool needs_time = now - changed_at < std::min(kTurnsPerChange * turn, kLongestChange);
+  const bool needs_time =
+      now - changed_at < std::min(kTurnsPerChange * pace.turn + kSyncsPerChange * pace.sync, kLongestChange);
 
   if (record.proposal && IsAbout(report, from, record.proposal->next)) {
     of_proposal = {report, now};

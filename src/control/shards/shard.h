@@ -64,8 +64,12 @@ struct Shard {
     bool known = true;  // False if the node knows of an epoch that this leader does not.
     bool news = false;  // The shard needs a review.
   };
-  // `turn` is how long the sender's loop has lately stood still, more than once.
-  Heard Hear(const Process& from, const ShardReport& report, Duration turn, Instant now);
+  // What the steps of a change of epoch take at present.
+  struct Pace {
+    Duration turn{};  // How long the sender's loop has lately stood still, more than once.
+    Duration sync{};  // On most nodes.
+  };
+  Heard Hear(const Process& from, const ShardReport& report, const Pace& pace, Instant now);
 };
 
 inline bool Says(const std::optional<Shard::Word>& word, ShardPhase phase) {

@@ -172,7 +172,8 @@ Readiness Shards::ProgressOf(ShardId id) const {
 bool Shards::OnReport(const Process& from, const ShardReport& report) {
   if (report.shard >= shards_.size()) return true;
   Shard& shard = shards_[report.shard];
-  const Shard::Heard heard = shard.Hear(from, report, detector_->RepeatedStall(from.node), runtime_.Now());
+  const Shard::Pace pace{.turn = detector_->RepeatedStall(from.node), .sync = usual_sync_};
+  const Shard::Heard heard = shard.Hear(from, report, pace, runtime_.Now());
   if (heard.news) Request(report.shard);
   // The owner may not have heard that the setting is off.
   if (shard.of_proposal) shard.of_proposal->report.needs_no_operator &= TrustsDisks(publisher_.map().settings);
@@ -245,8 +246,9 @@ void Shards::OnFinding(NodeId node) {
 
 void Shards::NoteScans(NodeId node, bool held_up) { lull_.Note(node, held_up, runtime_.Now() + kReportLife); }
 
-void Shards::Tick(Duration commit_p99) {
-  if (lull_.Tick(runtime_.Now())) runtime_.Count("control.lull");
+void Shards::Tick(Duration commit_p99, Duration usual_sync) {
+  usual_sync_ = usual_sync;
+  if (lull_.Tick(runtime_.Now(), budget_.any_at_leisure())) runtime_.Count("control.lull");
   budget_.Hurry(lull_.on());
   budget_.Tick(commit_p99, runtime_.Now());
   if (plan_ != nullptr && plan_->version() == model_.version()) plan_suited_at_ = runtime_.Now();

@@ -56,8 +56,9 @@ class Shards {
   void OnFinding(NodeId node);
   // With each of the node's reports: whether it has a scan that changes of placement hold up.
   void NoteScans(NodeId node, bool held_up);
-  // To be called about ten times a second, with the commit p99 of the slowest owner.
-  void Tick(Duration commit_p99);
+  // To be called about ten times a second, with the commit p99 of the slowest owner, and what a sync takes on most
+  // nodes.
+  void Tick(Duration commit_p99, Duration usual_sync);
   // Drains go as this plan says, and wait a little for it to be brought up to date.
   void Follow(const Plan& plan) { plan_ = &plan; }
 
@@ -112,6 +113,7 @@ class Shards {
   const Plan* plan_ = nullptr;
   Instant plan_suited_at_;
   Lull lull_;
+  Duration usual_sync_{};
   std::vector<Shard> shards_;
   bool started_ = false;
   bool all_heard_ = false;
