@@ -292,7 +292,21 @@ void Directory::ListFrom(ShardId shard, std::string start) {
                   .keys_only = true,
                   .one_per_tag = true,
                   .step = StepSize{kStepBytes, true}},
-                 life.Bind([this, shard](Result<Answer> page) { OnListed(shard, std::move(page)); }));
+                 life.Bind([this, &life, shard](Result<Answer> page) {
+                   unstored_.push_back(life.Bind(
+                       [this, shard, page = std::move(page)]() mutable { OnListed(shard, std::move(page)); }));
+                   if (unstored_.size() == 1) StoreNextTurn();
+                 }));
+  }));
+}
+
+// A page takes most of a millisecond to store, and those of several shards arrive together. Writes pass between them.
+void Directory::StoreNextTurn() {
+  runtime_.After({}, life_.Bind([this] {
+    Task store = std::move(unstored_.front());
+    unstored_.pop_front();
+    if (!unstored_.empty()) StoreNextTurn();
+    store();
   }));
 }
 

@@ -111,6 +111,7 @@ class Directory {
   void StopListing(ShardId shard);
   void ListMore();
   void ListFrom(ShardId shard, std::string start);
+  void StoreNextTurn();
   void OnListed(ShardId shard, Result<Answer> page);
   void EndListing(ShardId shard, State outcome);
 
@@ -125,6 +126,7 @@ class Directory {
   std::optional<std::vector<Task>> waiting_;  // While scans wait.
   Lifetime wait_;
   Lifetime sweep_;
+  std::deque<Task> unstored_;  // At most one page for each shard that is being listed.
   Lifetime life_;
 };
 

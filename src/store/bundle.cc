@@ -106,6 +106,7 @@ void VisitKeys(const Row& bundle, absl::FunctionRef<bool(std::string_view)> visi
 bool Unbundle(std::vector<Row>& rows, bool keys_only) {
   const Row bundle = std::move(rows.front());
   std::vector<Row> loose;
+  loose.reserve(std::min<size_t>(bundle.bundled, bundle.value.size()) + rows.size());
   for (std::string_view rest = bundle.value.view(); !rest.empty();) {
     std::string_view key;
     std::string_view value;

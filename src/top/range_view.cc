@@ -339,21 +339,27 @@ class RangeRead : public std::enable_shared_from_this<RangeRead> {
   void AskDeep() {
     waiting_ = true;
     AskAhead();
-    Query query = QueryFor(deep_, needed_ + std::min(top_.Tombstones(), kMostSpareRows), MayEndWithBundle());
+    const bool counts = query_.counts.has_value();
+    Query query = QueryFor(deep_, needed_ + std::min(top_.Tombstones(), kMostSpareRows), counts || MayEndWithBundle());
     lower_.deep(std::move(query), lower_.floor, lower_.position,
-                [self = shared_from_this(), asked_at = runtime_.Now()](Result<Answer> page) {
+                [self = shared_from_this(), counts, asked_at = runtime_.Now()](Result<Answer> page) {
                   self->waited_for_deep_ += self->runtime_.Now() - asked_at;
-                  if (page && !page->rows.empty() && page->rows.front().bundled > 0) {
-                    if (page->rows.size() == 1 && self->EndWithBundle(page->rows)) return;
-                    if (!Unbundle(page->rows, self->query_.keys_only))
-                      page = Fail(Code::kUnavailable, "a bundle of rows is malformed");
-                  }
-                  // Later steps would only push out the gaps that other scans begin in.
-                  if (const LowerLevels& lower = self->lower_; page && lower.gaps && !self->stopped_before_)
-                    lower.gaps->Learn(self->deep_.unread(), self->query_.reverse, page->rows, lower.position);
-                  self->OnPage(self->deep_,
-                               std::move(page).map([](Answer&& answer) { return Found{std::move(answer.rows)}; }));
+                  // The pages of all shards arrive together. A count's are bundles, which cost nothing until opened.
+                  if (!counts || self->pace().open()) return self->OnDeepPage(std::move(page));
+                  self->pace().Wait(ScanPace::Line::kBegun,
+                                    [self, page = std::move(page)]() mutable { self->OnDeepPage(std::move(page)); });
                 });
+  }
+
+  void OnDeepPage(Result<Answer> page) {
+    if (page && !page->rows.empty() && page->rows.front().bundled > 0) {
+      if (page->rows.size() == 1 && EndWithBundle(page->rows)) return;
+      if (!Unbundle(page->rows, query_.keys_only)) page = Fail(Code::kUnavailable, "a bundle of rows is malformed");
+    }
+    // Later steps would only push out the gaps that other scans begin in.
+    if (page && lower_.gaps && !stopped_before_)
+      lower_.gaps->Learn(deep_.unread(), query_.reverse, page->rows, lower_.position);
+    OnPage(deep_, std::move(page).map([](Answer&& answer) { return Found{std::move(answer.rows)}; }));
   }
 
   // The usual read of one tag, or page of SCAN, is one page from each side. Its deep rows then travel in the form of
