@@ -85,7 +85,7 @@ Rights, versions of deleted and expired keys, binary delimiters and malformed co
 | The alert on merge debt missed a real surge of 20,000 writes a second, with merges capped at 1 MiB a second. The debt rose for three minutes, and levelled off when hand-offs were held back. The made-up series had risen for ever. | It waits three minutes, not five. The recorded series is a test. It fires by the eighth minute, and writes were slowed in the tenth. `tercet_cluster_add_role` named the merge role from the sixth. |
 | A rollback could undo a versioned write. | See [its page](rollback.md#the-last-seconds). |
 
-Counts still delay writers on a busy machine. These are local trials at 200,000 writes a second, alternately alone and
+Counts still delayed writers on a busy machine. These are local trials at 200,000 writes a second, alternately alone and
 beside back-to-back counts of a million keys on owners. `tracker.py --rate 200k` makes the same comparison.
 
 | Load of the 32 cores | Writers' p99 alone | Beside counts | A count's median |
@@ -93,5 +93,34 @@ beside back-to-back counts of a million keys on owners. `tracker.py --rate 200k`
 | About 40 | 21 and 51 ms | 21 and 39 ms | 0.35 and 0.5 s |
 | About 130 | 24, 23 and 22 ms | 32, 32 and 53 ms | 0.44 to 0.52 s |
 
-No idle machine was measured, so these don't tell the owner's loop from a want of cores. No cure was tried. Deep rows
-could stay bundled up to the fold, as they do for `SCAN`, if the top could still learn its gaps from them.
+No idle machine was measured, so these don't tell the owner's loop from a want of cores.
+
+## Where writers waited
+
+We timed each turn of the owners' loops by the thread's CPU clock, which other programs hardly move, and profiled the
+long turns. No cut held a write outside the range. Two kinds of work passed the [slices](scans-yield.md), since those
+paced the questions and not the answers.
+
+| What made long turns | The cure |
+|---|---|
+| A count asks all of an owner's shards for a deep page. The answers came together, and were decoded and merged in one turn. | A count's pages travel as bundles, which cost nothing to receive. Each waits for a slice to be opened, and the top then learns its gaps as before. |
+| The first scan has the directory list the tags. Six pages of 1,024 came together, at 0.7 ms each. | A turn stores one page's worth. |
+
+These are local trials at a load of 65 to 95, three of each alternately, with counts of a million handed-off keys one
+after another. Turns are those of all three owners.
+
+| | Before | After |
+|---|---|---|
+| Turns over 2 ms in 3 s of counts, which the first cure changes | 75, 77 and 100 | 1, 8 and 6 |
+| Time in turns over 0.7 ms | 810, 810 and 930 ms | 29, 40 and 31 ms |
+| A count's median | 0.28, 0.27 and 0.30 s | 0.19, 0.17 and 0.13 s |
+| A lone writer's p99, which was 1.8 to 2.7 ms with no count | 8.9, 8.4 and 4.4 ms | 6.8, 7.8 and 2.4 ms |
+| Turns over 2 ms in the first 1.5 s. The first cure alone left 79 | 119, 139 and 157 | 2, 2 and 6 |
+| The lone writer's p99 then | 12.5, 13.0 and 10.4 ms | 15.2, 11.3 and 7.9 ms |
+
+So the long turns are gone, but this machine can't show what writers gain. In 3 s an owner's loop ran for 0.9 s and
+waited 0.5 s for a core. In one calmer run the writer's p99 was 1.3 ms, both alone and beside counts. A few turns of 5
+to 20 ms remain while the keys are all in memtables, and were not traced.
+
+We did not narrow the count's fan-out instead, since thousands of shards or a far holder would then make it slow. Other
+scans' pages can't wait in this way, as decoding their rows is most of their cost.

@@ -14,6 +14,7 @@ namespace tercet::scan {
 namespace {
 
 constexpr uint32_t kKeysPerPage = 1024;
+constexpr size_t kRowsOfAnyPage = 16;  // What it costs besides its rows.
 // Shards that are listed at once: one in this many, since the more there are the smaller they are.
 constexpr size_t kShardsPerListing = 16;
 // Scans begin to wait for the listing of more than the first, as a move never brings, and go on at the second.
@@ -293,20 +294,23 @@ void Directory::ListFrom(ShardId shard, std::string start) {
                   .one_per_tag = true,
                   .step = StepSize{kStepBytes, true}},
                  life.Bind([this, &life, shard](Result<Answer> page) {
-                   unstored_.push_back(life.Bind(
-                       [this, shard, page = std::move(page)]() mutable { OnListed(shard, std::move(page)); }));
+                   const size_t rows = kRowsOfAnyPage + (page ? page->rows.size() : 0);
+                   auto store = [this, shard, page = std::move(page)]() mutable { OnListed(shard, std::move(page)); };
+                   unstored_.emplace_back(rows, life.Bind(std::move(store)));
                    if (unstored_.size() == 1) StoreNextTurn();
                  }));
   }));
 }
 
-// A page takes most of a millisecond to store, and those of several shards arrive together. Writes pass between them.
+// A full page takes most of a millisecond to store, and those of several shards arrive together. So a turn of the loop
+// stores about that much, and writes pass between them.
 void Directory::StoreNextTurn() {
   runtime_.After({}, life_.Bind([this] {
-    Task store = std::move(unstored_.front());
-    unstored_.pop_front();
+    for (size_t rows = 0; rows < kKeysPerPage && !unstored_.empty(); unstored_.pop_front()) {
+      rows += unstored_.front().first;
+      unstored_.front().second();
+    }
     if (!unstored_.empty()) StoreNextTurn();
-    store();
   }));
 }
 

@@ -126,7 +126,7 @@ class Directory {
   std::optional<std::vector<Task>> waiting_;  // While scans wait.
   Lifetime wait_;
   Lifetime sweep_;
-  std::deque<Task> unstored_;  // At most one page for each shard that is being listed.
+  std::deque<std::pair<size_t, Task>> unstored_;  // With their rows. One at most for each listing.
   Lifetime life_;
 };
 

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <numeric>
+
 #include "scan/rig.h"
 
 namespace tercet::test::directory_test {
@@ -34,14 +36,33 @@ class TagDirectory : public testing::Test, ScanSource {
   }
 
   sim::World world{1};
-  scan::Directory directory{world.AddHost("owner").Boot(), *this, 5 * kBytesOfAShard / 2, 1s};
+  Runtime& runtime = world.AddHost("owner").Boot();
+  scan::Directory directory{runtime, *this, 5 * kBytesOfAShard / 2, 1s};
+  scan::Directory roomy{runtime, *this, kMiB, 1s};
+  int later_pages = 0;  // Each is asked for once the one before it is stored.
 
  private:
-  void Read(ShardId shard, Query query, AnswerCallback done) override { done(Ask(data_[shard], query)); }
+  void Read(ShardId shard, Query query, AnswerCallback done) override {
+    later_pages += query.range->start.empty() ? 0 : 1;
+    done(Ask(data_[shard], query));
+  }
   void Pin(ShardId, LogIndex, Query, SnapshotCallback) override { FAIL(); }
 
   std::map<ShardId, Model> data_;
 };
+
+TEST_F(TagDirectory, EachTurnOfTheLoopStoresOneFullPage) {
+  std::vector<ShardId> shards(64);
+  std::iota(shards.begin(), shards.end(), 0);
+  roomy.Find(RangeOfPrefix("{"), shards);
+  std::function<void()> turn = [&] {
+    EXPECT_LE(std::exchange(later_pages, 0), 1);
+    if (world.counter("scan.shard_listed") < shards.size()) runtime.After({}, turn);
+  };
+  turn();
+  world.RunFor(1s);
+  EXPECT_EQ(world.counter("scan.shard_listed"), shards.size());
+}
 
 TEST_F(TagDirectory, AShardThatLeavesMakesRoomAtOnce) {
   for (ShardId guest = 1; guest < 4; ++guest) {

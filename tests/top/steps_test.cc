@@ -206,5 +206,29 @@ TEST_P(Steps, AReadThatMayStopShortSaysWhereToGoOn) {
 
 INSTANTIATE_TEST_SUITE_P(Directions, Steps, testing::Bool());
 
+TEST(Steps, ACountsDeepPagesThatArriveTogetherAreOpenedInSlices) {
+  constexpr size_t kReads = 64;
+  Node node(1);
+  Shard shard(node, 0, true);
+  Shard::Changes changes;
+  for (int i = 0; i < 300; ++i) changes.emplace_back(std::to_string(i), "v");
+  shard.WriteDeep(changes);
+  std::vector<Task> arrivals;
+  const DeepReader deep = [&](const Query& query, LogIndex, LogIndex, AnswerCallback done) {
+    EXPECT_TRUE(query.bundles);
+    arrivals.emplace_back([answer = Ask(shard.At(1), query), done = std::move(done)]() mutable { done(answer); });
+  };
+  size_t counted = 0;
+  for (size_t i = 0; i < kReads; ++i) {
+    shard.top->Pin({.range = KeyRange{}, .keys_only = true, .counts = Grouping()}, deep)
+        ->Step({kStepBytes}, [&counted](const Result<Answer>& step) { counted += step->rows.front().bundled; });
+  }
+  ASSERT_TRUE(node.world.RunUntil([&] { return arrivals.size() == kReads; }, 1s));
+  node.tops.scan_pace().OnWrites();
+  for (Task& arrive : arrivals) arrive();
+  EXPECT_LE(counted, 3 * changes.size());
+  EXPECT_TRUE(node.world.RunUntil([&] { return counted == kReads * changes.size(); }, 1s));
+}
+
 }  // namespace
 }  // namespace tercet::test::steps_test
