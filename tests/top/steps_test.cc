@@ -7,6 +7,7 @@
 
 #include "store/room.h"
 #include "top/rig.h"
+#include "top/scan_pace.h"
 
 namespace tercet::test::steps_test {
 namespace {
