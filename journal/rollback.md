@@ -46,6 +46,12 @@ A `DEL` of an absent key logged nothing, so a key that a mistake had deleted cam
 
 No-ops need format version 5. An owner that logs them also writes the era of each second, and the command refuses a log without that after `--until`. `tercet delete` scans first, so it names only the keys that it finds.
 
+## Tried by another model
+
+On real processes, 40,000 keys were rolled back while three clients wrote 24,000 of them once each, in 14 ways that mostly change nothing. The four runs had kills, pauses, a resize and an upgrade from 0.5.0. One way was undone, in 198 to 321 keys a run: a `SET` of an absent key with a deadline that has passed. It returned early so as not to end a watch, and now leaves a no-op.
+
+The feed, exports, a restore and a restart after a kill of all nodes agreed with the cluster. A purge erases the names in no-ops. Four rollbacks at once, of 160 MB of keys, took 10 s.
+
 ## Other surprises
 
 A second run finds its own writes in the log. It tells them by the value, and counts them as back already. `--until now` is refused, since a second run would take the corrections between the two for the mistake.

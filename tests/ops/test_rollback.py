@@ -160,6 +160,7 @@ CASES: dict[str, tuple[Any, ...]] = {
     "deleted again": ([OLD], [DEL], [DEL], "left", None, -2, None),
     "unlinked again": ([OLD_5], [DEL], [("UNLINK",)], "left", None, -2, b"5"),
     "taken again": ([OLD], [DEL], [("GETDEL",)], "left", None, -2, None),
+    "expired again": ([OLD], [DEL], [(*BAD, "PXAT", 1)], "left", None, -2, None),
     "deleted twice by mistake": ([OLD], [DEL, DEL], [], "back", b"old", -1, None),
     "not deleted again": ([OLD], [DEL], [("DELIFEQ", "old"), ("PERSIST",)], "back", b"old", -1, None),
     "persisted again": ([(*OLD, "PXAT", LATER)], [("PERSIST",)], [("PERSIST",)], "left", b"old", -1, None),

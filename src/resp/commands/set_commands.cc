@@ -111,7 +111,7 @@ void Set(const Call& call, Reply& reply) {
   if (!applies) return;
   // It would leave the key as absent as it is, and so must not end a watch.
   if (set.expiry && set.expiry->IsOver(call.now) && !cell.live && !cell.version && set.condition != Condition::kNewer)
-    return;
+    return void(cell.DeleteIfLive());
   set.keeps_deadline ? cell.Amend(call.Word(ValueWord)) : cell.Replace(call.Word(ValueWord));
   if (set.expiry) cell.Expire(*set.expiry, call.now);
   // A version is a high-water mark, which only a write with no condition clears.
