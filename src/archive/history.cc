@@ -24,6 +24,17 @@ bool OutOfOrder(const ChainPoint& earlier, const ChainPoint& later) {
          (one.previous == other.previous && one.era == other.era && SetBack(at.second, then.second));
 }
 
+// The last second of `chain` that `other` goes on from. If it does not descend from `chain`, the last before that.
+UnixMs LastShared(const Chain& chain, const Chain* other, std::span<const ChainPoint> points) {
+  for (size_t steps = 0; steps < points.size(); ++steps) {
+    if (other->previous == chain.id) return other->previous_last;
+    const auto before = std::ranges::find(points, other->previous, [](const auto& point) { return point.chain.id; });
+    if (before == points.end()) break;
+    other = &before->chain;
+  }
+  return chain.previous_last;
+}
+
 }  // namespace
 
 std::optional<UnixMs> FindFork(std::span<const ChainPoint> points) {
@@ -31,7 +42,8 @@ std::optional<UnixMs> FindFork(std::span<const ChainPoint> points) {
   for (const ChainPoint& earlier : points) {
     for (const ChainPoint& later : points) {
       if (!OutOfOrder(earlier, later)) continue;
-      const UnixMs last = std::max(earlier.chain.previous_last, later.chain.previous_last);
+      const UnixMs last =
+          std::min(LastShared(earlier.chain, &later.chain, points), LastShared(later.chain, &earlier.chain, points));
       shared = std::min(shared.value_or(last), last);
     }
   }

@@ -1,5 +1,6 @@
 // An archive with rival chains, with another history of its cluster, or with a missing object.
 
+#include "archive/history.h"
 #include "archive/read/verify.h"
 #include "base/calendar.h"
 #include "control/admin/archive_messages.h"
@@ -234,6 +235,27 @@ TEST_P(TwoHistoriesInTwoChains, AreNamedByReadersAndByStatus) {
   EXPECT_THAT(cluster.Status().value().at("troubles").dump(), HasSubstr("this cluster never had"));
   EXPECT_LT(archive.Times().back().last, shared + 400 * kSecondMs);
   EXPECT_EQ(ValueIn(archive.Export(shared)), "shared");
+}
+
+TEST(FindFork, GivesTheLastSecondThatBothChainsGoOnFrom) {
+  const auto point = [](const archive::Chain& chain, LogIndex index, uint64_t second, uint64_t epoch) {
+    return archive::ChainPoint{chain, {.index = index, .second = second * kSecondMs, .epoch = {epoch, 1}}};
+  };
+  const auto find = [](const std::vector<archive::ChainPoint>& points) { return archive::FindFork(points); };
+  const archive::Chain shared{.id = 1};
+  const archive::Chain original{.id = 2, .previous = 1, .previous_last = 10 * kSecondMs};
+  const archive::Chain copy{.id = 3, .previous = 1, .previous_last = 10 * kSecondMs};
+  const archive::Chain next_of_copy{.id = 4, .previous = 3, .previous_last = 502 * kSecondMs};
+
+  EXPECT_EQ(find({point(original, 40, 500, 2), point(copy, 50, 501, 3)}), std::nullopt);
+  EXPECT_EQ(find({point(original, 40, 510, 2), point(copy, 50, 501, 3)}), 10 * kSecondMs);
+  // The clocks were set back between these.
+  EXPECT_EQ(find({point(copy, 40, 502, 2), point(next_of_copy, 50, 100, 3)}), std::nullopt);
+  // The original's first base had the name of the copy's, and has replaced it.
+  EXPECT_EQ(find({point(original, 50, 503, 2), point(next_of_copy, 50, 503, 3)}), 10 * kSecondMs);
+  // The original went on with the shared chain.
+  EXPECT_EQ(find({point(shared, 60, 504, 2), point(copy, 40, 500, 2), point(next_of_copy, 50, 503, 3)}),
+            10 * kSecondMs);
 }
 
 // The writes of the copy and of the original, and for how long each was off. After 400 s each begins a chain.
