@@ -14,6 +14,7 @@ namespace tercet::scan {
 namespace {
 
 constexpr uint32_t kKeysPerPage = 1024;
+constexpr size_t kRowsOfAnyPage = 16;  // What it costs besides its rows.
 // Shards that are listed at once: one in this many, since the more there are the smaller they are.
 constexpr size_t kShardsPerListing = 16;
 // Scans begin to wait for the listing of more than the first, as a move never brings, and go on at the second.
@@ -49,7 +50,8 @@ Directory::Directory(Runtime& runtime, ScanSource& source, uint64_t most_bytes, 
       source_(source),
       most_bytes_(most_bytes),
       longest_wait_(longest_wait),
-      seed_(runtime.Random()) {}
+      seed_(runtime.Random()),
+      pace_(runtime) {}
 
 void Directory::AfterListing(Task scan) { waiting_ ? waiting_->push_back(std::move(scan)) : scan(); }
 
@@ -282,23 +284,44 @@ void Directory::ListMore() {
   }
 }
 
+// A few shards cost scans little while they are unlisted, so their listing can wait for a loop that is full of writes.
+Duration Directory::RestBeforePage() { return unlisted() > kManyShards || waiting_ ? Duration() : pace_.Rest(); }
+
 // Each page begins in a turn of its own, so a directory never changes inside a call on it.
 void Directory::ListFrom(ShardId shard, std::string start) {
   const Lifetime& life = content_->listing[shard].life;
-  runtime_.After({}, life.Bind([this, &life, shard, start = std::move(start)] {
+  runtime_.After(RestBeforePage(), life.Bind([this, &life, shard, start = std::move(start)] {
     source_.Read(shard,
                  {.range = KeyRange{start},
                   .limit = kKeysPerPage,
                   .keys_only = true,
                   .one_per_tag = true,
                   .step = StepSize{kStepBytes, true}},
-                 life.Bind([this, shard](Result<Answer> page) { OnListed(shard, std::move(page)); }));
+                 life.Bind([this, &life, shard](Result<Answer> page) {
+                   const size_t rows = kRowsOfAnyPage + (page ? page->rows.size() : 0);
+                   auto store = [this, shard, page = std::move(page)]() mutable { OnListed(shard, std::move(page)); };
+                   unstored_.emplace_back(rows, life.Bind(std::move(store)));
+                   if (unstored_.size() == 1) StoreNextTurn();
+                 }));
+  }));
+}
+
+// A full page takes most of a millisecond to store, and those of several shards arrive together. So a turn of the loop
+// stores about that much, and writes pass between them.
+void Directory::StoreNextTurn() {
+  runtime_.After({}, life_.Bind([this] {
+    for (size_t rows = 0; rows < kKeysPerPage && !unstored_.empty(); unstored_.pop_front()) {
+      rows += unstored_.front().first;
+      unstored_.front().second();
+    }
+    if (!unstored_.empty()) StoreNextTurn();
   }));
 }
 
 void Directory::OnListed(ShardId shard, Result<Answer> page) {
   if (!page) return EndListing(shard, State::kUnlisted);
   const std::optional<std::string> stop = TakeStop(page->rows);
+  pace_.NoteRows(page->rows.size());
   Part& part = content_->parts[shard];
   std::vector<PrintSet::Print>& prints = content_->listing[shard].prints;
   for (const Row& row : page->rows) {
