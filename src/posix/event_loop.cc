@@ -19,7 +19,7 @@ constexpr size_t kWatcherBytes = 320;  // About a connection's.
 // A rest saves a wake-up for each further descriptor that becomes ready in it, and a commit may sit through several
 // rests. So one lasts in proportion to the events of the turn before it. It grows to the longest if they come faster
 // than this, and otherwise shrinks. See journal/slow-seconds.md.
-constexpr Duration kRestForEvent = 200us;
+constexpr Duration kRestForEvent = 400us;
 constexpr Duration kLongestRest = 1ms;
 constexpr Duration kLeastLeadOfBeat = 1ms;
 constexpr Duration kMostLeadOfBeat = 3ms;
@@ -122,8 +122,8 @@ void EventLoop::AwaitBeat() {
   const Duration wall = std::chrono::system_clock::now().time_since_epoch();
   const int64_t next = wall / kFlushBeat + 1;
   beat_ = next == beat_ ? next + 1 : next;
-  // The output of a look takes about half as long again.
-  const Duration cost = usual_look_cost_ * 3 / 2;
+  // Its output takes half as long again, and the nodes as long as both. What they decide late misses the flush.
+  const Duration cost = 3 * usual_look_cost_;
   After(beat_ * kFlushBeat - std::clamp(cost, kLeastLeadOfBeat, kMostLeadOfBeat) - wall, [this] { BeginLook(); });
 }
 

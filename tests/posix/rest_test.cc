@@ -46,7 +46,7 @@ TEST(Rests, AreWholeWhileManyDescriptorsAreReady) { EXPECT_GE(Stream(8).mean_gap
 
 TEST(Rests, AreShortWhileFewAre) {
   const Stream stream(1);
-  EXPECT_GE(stream.mean_gap(), 200us);
+  EXPECT_GE(stream.mean_gap(), 400us);
   // One short gap may only follow a late turn.
   EXPECT_TRUE(stream.HasThreeTurnsWithin(1ms));
 }
