@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/cold_copy.h"
 #include "base/hash.h"
 #include "base/prefetch_list.h"
 #include "store/key.h"
@@ -98,16 +99,18 @@ inline void EntryIndex::Enter(const Item& item) const {
   keys_.Put(item.hash, same_key).value = item.place;
 }
 
-void EntryIndex::Add(size_t extent, std::string_view entries) {
+template <class OnRead>
+inline void EntryIndex::Add(size_t extent, size_t offset, std::string_view entries, const OnRead& on_read) {
   TERCET_CHECK(extent < kNone / kMostExtentBytes);
-  const char* const start = extents_[extent].data();
+  const char* const start = entries.data();
   while (!entries.empty()) {
+    const char* const piece = entries.data();
     std::vector<Item>& page = OpenPage();
     std::array<Item, kPrefetchKeys> room;
     const size_t most = std::min(room.size(), page.capacity() - page.size());
     size_t count = 0;
     for (; count < most && !entries.empty(); ++count) {
-      const auto place = static_cast<uint32_t>(extent * kMostExtentBytes + (entries.data() - start));
+      const auto place = static_cast<uint32_t>(extent * kMostExtentBytes + offset + (entries.data() - start));
       const Entry entry = FirstEntry(entries);
       entries.remove_prefix(entry.end() - entries.data());
       const std::string_view group = TagPrefix(entry.key);
@@ -116,10 +119,20 @@ void EntryIndex::Add(size_t extent, std::string_view entries) {
     const std::span added(room.data(), count);
     keys_.Reserve(count, usual_keys_);
     for (const Item& item : added) keys_.Prefetch(item.hash);
+    on_read(std::string_view(piece, entries.data()));
     page.insert(page.end(), added.begin(), added.end());
     items_ += count;
     for (const Item& item : added) Enter(item);
   }
+}
+
+void EntryIndex::Add(size_t extent, std::string_view entries) {
+  Add(extent, entries.data() - extents_[extent].data(), entries, [](std::string_view) {});
+}
+
+void EntryIndex::CopyAndAdd(size_t extent, std::string_view entries, char* room) {
+  Add(extent, room - extents_[extent].data(), entries,
+      [&](std::string_view piece) { CopyToCold(piece, room + (piece.data() - entries.data())); });
 }
 
 void EntryIndex::MakeExact(Table::Cell& cell) const {

@@ -27,6 +27,8 @@ class EntryIndex {
 
   // `entries` lie in that extent, and follow all that was added before.
   void Add(size_t extent, std::string_view entries);
+  // The same, but it first copies them to `room` in that extent, while it waits for their cells.
+  void CopyAndAdd(size_t extent, std::string_view entries, char* room);
   std::optional<Entry> Find(std::string_view key, uint64_t hash) const;
   // Where the entry that Find would give most likely lies. Null if there is surely none.
   const char* Likely(uint64_t hash) const;
@@ -102,6 +104,9 @@ class EntryIndex {
   Item& ItemAt(uint32_t number) { return pages_[number / kItemsInPage][number % kItemsInPage]; }
   // The last page, which has room for an item.
   std::vector<Item>& OpenPage();
+  // `entries` belong at `offset` in the extent. They are there once `on_read` has been given each piece.
+  template <class OnRead>
+  void Add(size_t extent, size_t offset, std::string_view entries, const OnRead& on_read);
   void Enter(const Item& item) const;
   // Gives each key that has the cell's hash a cell of its own.
   void MakeExact(Table::Cell& cell) const;
