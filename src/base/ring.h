@@ -20,6 +20,13 @@ class Ring : private boost::circular_buffer<T> {
     if (Base::full()) Base::set_capacity(std::max<size_t>(2 * Base::capacity(), 2));
     Base::push_back(std::move(item));
   }
+  // For the caller to fill in. Requires: many follow, whose places it brings towards the processor.
+  T& Append() {
+    push_back({});
+    T& item = back();
+    PrefetchLine(reinterpret_cast<const char*>(&item) + 2 * kCacheLineBytes);
+    return item;
+  }
   void pop_front() {
     constexpr size_t kKeptItems = 16;
     Base::pop_front();

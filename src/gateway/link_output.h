@@ -1,7 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <cstring>
 
 #include "base/buffer.h"
 #include "gateway/context.h"
@@ -50,9 +49,8 @@ class LinkOutput {
     const size_t bytes = sizeof(header) + body.size();
     if (frames_.size() + bytes > kFullBytes) Flush();
     char* const frame = frames_.Room(bytes);
-    // The header comes last, since to read it just after its fields were set stalls the processor.
+    link::PutHeader(header, frame);
     std::copy(body.begin(), body.end(), frame + sizeof(header));
-    std::memcpy(frame, &header, sizeof(header));
     frames_.Advance(bytes);
   }
 

@@ -1,7 +1,6 @@
 #include "store/batch.h"
 
-#include <array>
-#include <cstring>
+#include <bit>
 
 #include "base/compression.h"
 #include "store/key.h"
@@ -9,15 +8,19 @@
 namespace tercet {
 namespace {
 
-void AppendEntry(Buffer& batch, std::string_view key, const State& state) {
+// Of what PutStateHead writes.
+inline size_t StateHeadBytes(const State& state) {
+  const auto bytes_of = [](uint64_t number) { return (std::bit_width(number | 1) + 6) / 7; };
+  return 1 + (state.version ? bytes_of(*state.version) : 0) + (state.time_flag() != 0 ? bytes_of(state.time()) : 0) +
+         (state.form == Form::kCompressed || state.form == Form::kPointer ? bytes_of(state.size) : 0);
+}
+
+[[gnu::always_inline]] inline void AppendEntry(Buffer& batch, std::string_view key, const State& state) {
   constexpr size_t kMostLengthBytes = 20;
-  std::array<char, kMostStateHeadBytes> head{};
-  const size_t head_bytes = PutStateHead(head.data(), state) - head.data();
-  char* const start = batch.Room(kMostLengthBytes + key.size() + head.size() + state.stored.size());
-  char* const key_at = PutVarint(PutVarint(start, key.size()), head_bytes + state.stored.size());
-  char* const value_at = key_at + key.size() + head_bytes;
+  char* const start = batch.Room(kMostLengthBytes + key.size() + kMostStateHeadBytes + state.stored.size());
+  char* const key_at = PutVarint(PutVarint(start, key.size()), StateHeadBytes(state) + state.stored.size());
   CopyShort(key_at, key);
-  std::memcpy(key_at + key.size(), head.data(), head.size());
+  char* const value_at = PutStateHead(key_at + key.size(), state);
   batch.Advance(value_at - start + state.stored.copy(value_at, state.stored.size()));
 }
 

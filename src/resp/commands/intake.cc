@@ -138,7 +138,7 @@ bool Intake::CountKeys(size_t keys) {
   return keys <= kMaxKeys;
 }
 
-std::optional<Slot> Intake::CheckKeys(const Command& command, Args args) {
+[[gnu::always_inline]] inline std::optional<Slot> Intake::CheckKeys(const Command& command, Args args) {
   std::optional<Slot> slot;
   const size_t end = command.KeysEnd(args.size());
   if (!CountKeys((end - 1) / command.key_step())) return std::nullopt;

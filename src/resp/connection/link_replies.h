@@ -1,7 +1,6 @@
 #pragma once
 
 #include <array>
-#include <cstring>
 
 #include "base/buffer.h"
 #include "resp/link/messages.h"
@@ -38,7 +37,7 @@ class LinkReplies {
 
   // The body is `reply` if there is one.
   void Add(const Header& header, Reply* reply, std::string_view plain, Place place) {
-    std::memcpy(frames_.Room(sizeof(header)), &header, sizeof(header));
+    PutHeader(header, frames_.Room(sizeof(header)));
     frames_.Advance(sizeof(header));
     if (reply != nullptr) {
       AddBody(*reply, place);

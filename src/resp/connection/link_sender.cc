@@ -183,7 +183,7 @@ bool Sender::TellSlotTable(const Hail& hail) {
   return true;
 }
 
-uint64_t Sender::Reply(Header header, resp::Reply* reply, std::string_view plain, LinkReplies::Place place) {
+uint64_t Sender::Reply(Header& header, resp::Reply* reply, std::string_view plain, LinkReplies::Place place) {
   header.size = static_cast<uint32_t>(reply != nullptr ? reply->size() : plain.size());
   header.number = links_.time();
   outbox_->Add(header, reply, plain, place);

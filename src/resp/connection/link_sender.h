@@ -46,8 +46,8 @@ class Sender final : StreamHandler {
   bool has_room_to_wait() const;
   void ChargeWaiting(int64_t bytes);
   LinkReplies::Place OnBegun(const Header& request) { return outbox_->OnRequest(request); }
-  // The body is `reply` if there is one. Returns how many replies the link has carried.
-  uint64_t Reply(Header header, resp::Reply* reply, std::string_view plain, LinkReplies::Place place);
+  // It completes `header`. The body is `reply` if there is one. Returns how many replies the link has carried.
+  uint64_t Reply(Header& header, resp::Reply* reply, std::string_view plain, LinkReplies::Place place);
   void Forget(uint32_t remote_session);
 
  private:

@@ -261,6 +261,8 @@ void Pipeline::ShrinkTables() {
 
 Pipeline::Entry& Pipeline::Push(Slot slot) {
   ring_.MakeRoom(head_, tail_);
+  constexpr uint64_t kAhead = 4;
+  PrefetchLine(&At(tail_ + kAhead));
   Entry& entry = At(tail_++);
   entry.number = write_id_.number;
   entry.slot = slot;

@@ -16,6 +16,17 @@ constexpr uint32_t kMostWaitsForFate = 50;
 
 size_t CostOf(const std::optional<Bytes>& body) { return kWaitingOverhead + (body ? body->size() : 0); }
 
+// Field by field, for the same reason as PutHeader.
+void SetReadMode(const Header& header, ReadMode& mode) {
+  auto& [from_backup, local_since, through_owner, at_least, unhurried] = mode;
+  const bool local = (header.flags & kLocal) != 0;
+  from_backup = (header.flags & kFromBackup) != 0;
+  local ? void(local_since.emplace()) : local_since.reset();
+  through_owner = false;
+  at_least = local ? header.mark : 0;
+  unhurried = (header.flags & kUnhurried) != 0;
+}
+
 // As ForEachCommand. Nearly every body is one short command.
 template <class Dispatch>
 bool DispatchAll(std::string_view body, Words& words, Dispatch dispatch) {
@@ -149,11 +160,7 @@ void RemoteSession::Start(const Header& header, const std::optional<std::string_
   if (pipeline_.empty()) pipeline_.OnCaughtUp();
   if (client_.permit != sender_.permit()) client_.permit = sender_.permit();
   client_.protocol = (header.flags & kResp3) != 0 ? Protocol::kResp3 : Protocol::kResp2;
-  client_.read_mode = {.from_backup = (header.flags & kFromBackup) != 0, .unhurried = (header.flags & kUnhurried) != 0};
-  if ((header.flags & kLocal) != 0) {
-    client_.read_mode.local_since = Instant();
-    client_.read_mode.at_least = header.mark;
-  }
+  SetReadMode(header, client_.read_mode);
   pipeline_.set_reply_room(size_t{1} << header.room);
   pipeline_.set_write_id({sender_.name(), header.number});
 
@@ -192,8 +199,14 @@ void RemoteSession::Start(const Header& header, const std::optional<std::string_
   const bool logged = writes && pipeline_.NewestIsWrite();
   // With no receipt, it is run again if its reply is lost. So the lane's later writes wait until that is heard.
   if (writes && !logged && fate.kind != Fate::Kind::kApplied) pipeline_.fence().Raise(header.slot, false);
-  awaited_.push_back({pipeline_.commands_taken() - 1, sender_.OnBegun(header), header.sequence, header.slot,
-                      header.room, logged, flags});
+  Awaited& awaited = awaited_.Append();
+  awaited.command = pipeline_.commands_taken() - 1;
+  awaited.place = sender_.OnBegun(header);
+  awaited.sequence = header.sequence;
+  awaited.slot = header.slot;
+  awaited.room = header.room;
+  awaited.logged = logged;
+  awaited.flags = flags;
 }
 
 void RemoteSession::Answer(Job* job, std::string_view plain, LogIndex position) {

@@ -116,6 +116,14 @@ struct Header {
 };
 static_assert(sizeof(Header) == 32);
 
+// Copies it field by field. A wider read of fields that were just set would wait for every earlier store.
+[[gnu::always_inline]] inline void PutHeader(const Header& header, char* to) {
+  const auto put = [&to](const auto... fields) { ((std::memcpy(to, &fields, sizeof(fields)), to += sizeof(fields)), ...); };
+  const auto& [kind, flags, room, code, size, client, sequence, slot, mark, number] = header;
+  static_assert(std::has_unique_object_representations_v<Header>);
+  put(kind, flags, room, code, size, client, sequence, slot, mark, number);
+}
+
 // The epoch by which a write was routed, and that node's time before it was sent, when its reply first failed to come.
 struct FirstSent {
   uint64_t epoch = 0;
