@@ -26,7 +26,7 @@ class ActiveMemtable {
   }
   // A large batch is copied past the caches, but for its first line.
   void PrefetchWindow(size_t bytes) const {
-    PrefetchBytes(next_, bytes < Memtable::kLeastIndexedAtOnce ? std::min<size_t>(bytes, room_) : 1);
+    PrefetchBytes(next_, kPlain || bytes < Memtable::kLeastIndexedAtOnce ? std::min<size_t>({bytes, room_, 4096}) : 1);
   }
   // For a batch that does not fit. It goes one pointer further with each step from 0.
   void PrefetchMemtable(int step) const {

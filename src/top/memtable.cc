@@ -44,7 +44,7 @@ Memtable::~Memtable() {
 
 void Memtable::Append(std::string_view batch) {
   const bool large = batch.size() >= kLeastIndexedAtOnce;
-  if (large) PrepareToRead();
+  if (large) Index();
   while (!batch.empty()) {
     const std::string_view piece = FirstThatFit(batch, arena_->room());
     batch.remove_prefix(piece.size());

@@ -72,6 +72,7 @@ class Memtable {
   // Indexes what it holds. Find and Slice do this themselves.
   void PrepareToRead() {
     if (indexed_.bytes != appended_bytes_) Index();
+    index_.CountSearch();
   }
   const EntryIndex& index() const { return index_; }
 
