@@ -24,9 +24,8 @@ class ActiveMemtable {
     untold_ += batch.size();
     return true;
   }
-  // A large batch is copied past the caches, but for its first line.
   void PrefetchWindow(size_t bytes) const {
-    PrefetchBytes(next_, kPlain || bytes < Memtable::kLeastIndexedAtOnce ? std::min<size_t>({bytes, room_, 4096}) : 1);
+    PrefetchBytes(next_, std::min<size_t>({bytes, room_, kMostPrefetchedBytes}));
   }
   // For a batch that does not fit. It goes one pointer further with each step from 0.
   void PrefetchMemtable(int step) const {
@@ -58,6 +57,8 @@ class ActiveMemtable {
   }
 
  private:
+  static constexpr size_t kMostPrefetchedBytes = 4 * kKiB;
+
   char* next_ = nullptr;
   uint32_t room_ = 0;
   mutable uint32_t untold_ = 0;

@@ -1,7 +1,5 @@
 #include "top/entry_index.h"
 
-#include <emmintrin.h>
-
 #include <algorithm>
 #include <array>
 #include <bit>
@@ -10,7 +8,6 @@
 #include <utility>
 
 #include "base/check.h"
-#include "base/cold_copy.h"
 #include "base/hash.h"
 #include "base/prefetch_list.h"
 #include "store/key.h"
@@ -23,17 +20,6 @@ constexpr size_t kPrefetchKeys = 64;
 constexpr size_t kUsualKeyBytes = 32;  // With the lengths before it.
 // A table that is far from its usual size grows by this much, which spares most of the rehashing.
 constexpr size_t kFastGrowth = 8;
-
-constexpr uint64_t kTableBytesForEachWaiting = 512;
-constexpr uint64_t kMostWaiting = 1024;
-
-// Of sixteen.
-bool AnyIs(const uint32_t* hashes, uint32_t hash) {
-  const auto same = [hashes, wanted = _mm_set1_epi32(static_cast<int>(hash))](size_t at) {
-    return _mm_cmpeq_epi32(_mm_loadu_si128(reinterpret_cast<const __m128i*>(&hashes[at])), wanted);
-  };
-  return _mm_movemask_epi8(_mm_or_si128(_mm_or_si128(same(0), same(4)), _mm_or_si128(same(8), same(12)))) != 0;
-}
 
 constexpr auto kAnyValue = [](uint32_t /*value*/) { return true; };
 
@@ -112,69 +98,28 @@ inline void EntryIndex::Enter(const Item& item) const {
   keys_.Put(item.hash, same_key).value = item.place;
 }
 
-template <class OnRead>
-inline void EntryIndex::Add(size_t extent, size_t offset, std::string_view entries, const OnRead& on_read) {
+void EntryIndex::Add(size_t extent, std::string_view entries) {
   TERCET_CHECK(extent < kNone / kMostExtentBytes);
-  const char* const start = entries.data();
+  const char* const start = extents_[extent].data();
   while (!entries.empty()) {
-    const char* const piece = entries.data();
     std::vector<Item>& page = OpenPage();
     std::array<Item, kPrefetchKeys> room;
     const size_t most = std::min(room.size(), page.capacity() - page.size());
     size_t count = 0;
     for (; count < most && !entries.empty(); ++count) {
-      const auto place = static_cast<uint32_t>(extent * kMostExtentBytes + offset + (entries.data() - start));
+      const auto place = static_cast<uint32_t>(extent * kMostExtentBytes + (entries.data() - start));
       const Entry entry = FirstEntry(entries);
       entries.remove_prefix(entry.end() - entries.data());
       const std::string_view group = TagPrefix(entry.key);
       room[count] = {Checksum(entry.key), place, group.empty() ? kNone : HashOfGroup(group)};
     }
     const std::span added(room.data(), count);
-    on_read(std::string_view(piece, entries.data()));
+    keys_.Reserve(count, usual_keys_);
+    for (const Item& item : added) keys_.Prefetch(item.hash);
     page.insert(page.end(), added.begin(), added.end());
     items_ += count;
-    const auto hashes = added | std::views::transform(&Item::hash);
-    waiting_.insert(waiting_.end(), hashes.begin(), hashes.end());
-    if (waiting_.size() + kPrefetchKeys > std::min(keys_.bytes() / kTableBytesForEachWaiting, kMostWaiting)) EnterWaiting();
+    for (const Item& item : added) Enter(item);
   }
-}
-
-void EntryIndex::EnterWaiting() {
-  uint32_t number = items_ - waiting_.size();
-  for (std::span<const uint32_t> rest = waiting_; !rest.empty();) {
-    const auto some = rest.first(std::min(rest.size(), kPrefetchKeys));
-    rest = rest.subspan(some.size());
-    keys_.Reserve(some.size(), usual_keys_);
-    PrefetchBytes(&ItemAt(number), some.size() * sizeof(Item));
-    for (const uint32_t hash : some) keys_.Prefetch(hash);
-    for (const uint32_t end = number + some.size(); number < end; ++number) Enter(ItemAt(number));
-  }
-  waiting_.clear();
-  searched_ = 0;
-}
-
-template <class Matches>
-inline uint32_t EntryIndex::FindWaiting(uint32_t hash, const Matches& matches) const {
-  constexpr size_t kAtOnce = 16;
-  for (size_t end = waiting_.size(); end > 0;) {
-    const size_t first = end - std::min(end, kAtOnce);
-    if (end >= kAtOnce && !AnyIs(&waiting_[first], hash)) end = first;
-    for (; end > first; --end) {
-      if (waiting_[end - 1] != hash) continue;
-      if (const uint32_t place = ItemAt(items_ - waiting_.size() + end - 1).place; matches(place)) return place;
-    }
-  }
-  return kNone;
-}
-
-void EntryIndex::Add(size_t extent, std::string_view entries) {
-  Add(extent, entries.data() - extents_[extent].data(), entries, [](std::string_view) {});
-}
-
-void EntryIndex::CopyAndAdd(size_t extent, std::string_view entries, char* room) {
-  PrefetchBytes(entries.data(), std::min<size_t>(entries.size(), 8192));
-  Add(extent, room - extents_[extent].data(), entries,
-      [&](std::string_view piece) { char* to = room + (piece.data() - entries.data()); kPlain ? void(piece.copy(to, piece.size())) : CopyToCold(piece, to); });
 }
 
 void EntryIndex::MakeExact(Table::Cell& cell) const {
@@ -190,7 +135,6 @@ void EntryIndex::MakeExact(Table::Cell& cell) const {
 std::optional<Entry> EntryIndex::Find(std::string_view key, uint64_t hash) const {
   Entry entry;
   const auto matches = [&](uint32_t place) { return SameKey((entry = EntryAt(place)).key, key); };
-  if (FindWaiting(static_cast<uint32_t>(hash), matches) != kNone) return entry;
   Table::Cell* const cell = keys_.Get(static_cast<uint32_t>(hash), matches);
   if (cell == nullptr) return std::nullopt;
   if (cell->exact || matches(cell->value)) return entry;
@@ -199,7 +143,6 @@ std::optional<Entry> EntryIndex::Find(std::string_view key, uint64_t hash) const
 }
 
 const char* EntryIndex::Likely(uint64_t hash) const {
-  if (const uint32_t place = FindWaiting(static_cast<uint32_t>(hash), kAnyValue); place != kNone) return AddressOf(place);
   const Table::Cell* cell = keys_.Get(static_cast<uint32_t>(hash), kAnyValue);
   return cell != nullptr ? AddressOf(cell->value) : nullptr;
 }

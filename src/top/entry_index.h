@@ -7,18 +7,12 @@
 #include "store/batch.h"
 #include "store/query.h"
 
-#include <cstdlib>
 namespace tercet {
-inline const bool kPlain = getenv("PLAIN");
 
 // Finds the latest entry of a key, and the entries of one tag, by hashing. Hashes of keys come from Hash.
 //
 // Every write is indexed on three nodes, and few are read. So a write compares no keys, which would cost a cache miss:
 // it takes the cell of whatever had its hash. A read compares them, and mends the table if it finds another key there.
-//
-// A record's few keys would each reach another page of the table, and to find a page costs more than to fetch a line. So
-// their hashes first wait in a row, which a search reads through. They enter the table together, once there are several
-// for each page, or searches have cost as much as waiting saves.
 class EntryIndex {
  public:
   static constexpr size_t kMostExtentBytes = 256 * kKiB;  // Unless it is one entry.
@@ -33,26 +27,16 @@ class EntryIndex {
 
   // `entries` lie in that extent, and follow all that was added before.
   void Add(size_t extent, std::string_view entries);
-  // The same, but it first copies them to `room` in that extent, while it waits for their cells.
-  void CopyAndAdd(size_t extent, std::string_view entries, char* room);
-  // Call it for each key that is sought.
-  void CountSearch() {
-    if ((searched_ += waiting_.size()) > kSearchesWorthEntering * waiting_.size()) EnterWaiting();
-  }
   std::optional<Entry> Find(std::string_view key, uint64_t hash) const;
   // Where the entry that Find would give most likely lies. Null if there is surely none.
   const char* Likely(uint64_t hash) const;
   // Brings the place of the next items towards the processor, one pointer further with each step from 0.
   void PrefetchEnd(int step) const {
     if (pages_.empty()) return;
-    if (step == 0) PrefetchBytes(waiting_.data() + waiting_.size(), 2 * kCacheLineBytes);
     step == 0 ? PrefetchLine(&pages_.back())
               : PrefetchBytes(pages_.back().data() + pages_.back().size(), 3 * kCacheLineBytes);
   }
-  void Prefetch(uint64_t hash) const {
-    keys_.Prefetch(static_cast<uint32_t>(hash));
-    PrefetchBytes(waiting_.data(), waiting_.size() * sizeof(uint32_t));
-  }
+  void Prefetch(uint64_t hash) const { keys_.Prefetch(static_cast<uint32_t>(hash)); }
 
   // The start of every key in `range`, through the end of a complete {tag}, if they all have the same.
   static std::optional<std::string_view> GroupOf(const KeyRange& range);
@@ -62,15 +46,12 @@ class EntryIndex {
   // there are more than kMostGroupKeys. No later call may have an `end` before `least_end`.
   std::optional<std::vector<Entry>> FindGroup(std::string_view group, uint32_t end, uint32_t least_end);
 
-  size_t keys() const { return keys_.size(); }  // Of those in the table. Keys with one hash may count as one.
-  uint64_t bytes() const {
-    return item_bytes_ + keys_.bytes() + waiting_.capacity() * sizeof(uint32_t) + groups_.bytes();
-  }
+  size_t keys() const { return keys_.size(); }  // Keys with one hash may count as one.
+  uint64_t bytes() const { return item_bytes_ + keys_.bytes() + groups_.bytes(); }
 
  private:
   static constexpr uint32_t kNone = UINT32_MAX;
   static constexpr uint32_t kItemsInPage = 4096;
-  static constexpr size_t kSearchesWorthEntering = 32;
 
   // One for each entry.
   struct Item {
@@ -119,25 +100,15 @@ class EntryIndex {
   const char* AddressOf(uint32_t place) const;
   Entry EntryAt(uint32_t place) const;
   Item& ItemAt(uint32_t number) { return pages_[number / kItemsInPage][number % kItemsInPage]; }
-  const Item& ItemAt(uint32_t number) const { return pages_[number / kItemsInPage][number % kItemsInPage]; }
-  // The place of the newest waiting entry that has `hash` and whose place `matches`, or kNone.
-  template <class Matches>
-  uint32_t FindWaiting(uint32_t hash, const Matches& matches) const;
-  void EnterWaiting();
   // The last page, which has room for an item.
   std::vector<Item>& OpenPage();
-  // `entries` belong at `offset` in the extent. They are there once `on_read` has been given each piece.
-  template <class OnRead>
-  void Add(size_t extent, size_t offset, std::string_view entries, const OnRead& on_read);
   void Enter(const Item& item) const;
   // Gives each key that has the cell's hash a cell of its own.
   void MakeExact(Table::Cell& cell) const;
   void LinkGroups();
 
   const std::vector<std::string_view>& extents_;
-  mutable Table keys_;  // The place of each key's latest entry, but for those that wait.
-  std::vector<uint32_t> waiting_;  // The hashes of the last items.
-  size_t searched_ = 0;  // How many of them searches have read.
+  mutable Table keys_;  // The place of each key's latest entry.
   const size_t usual_keys_;
   const size_t usual_lists_;
   std::vector<std::vector<Item>> pages_;

@@ -22,15 +22,6 @@ constexpr uint64_t kMarkShare = 16;
 constexpr uint64_t kLeastMarkGapBytes = 4 * kKiB;
 constexpr uint64_t kMostMarkGapBytes = 128 * kKiB;
 
-// The first entries of a batch that fit in `room`, or else its first alone.
-std::string_view FirstThatFit(std::string_view batch, size_t room) {
-  if (batch.size() <= room) return batch;
-  const auto after = [batch](size_t offset) -> size_t { return FirstEntry(batch.substr(offset)).end() - batch.data(); };
-  size_t bytes = after(0);
-  while (bytes < room && after(bytes) <= room) bytes = after(bytes);
-  return batch.substr(0, bytes);
-}
-
 }  // namespace
 
 Memtable::Memtable(std::shared_ptr<ChunkPool> pool, const Memtable* previous)
@@ -43,16 +34,15 @@ Memtable::~Memtable() {
 }
 
 void Memtable::Append(std::string_view batch) {
-  const bool large = batch.size() >= kLeastIndexedAtOnce;
-  if (large) Index();
-  while (!batch.empty()) {
-    const std::string_view piece = FirstThatFit(batch, arena_->room());
-    batch.remove_prefix(piece.size());
-    char* const room = Extend(piece.size());
-    large ? index_.CopyAndAdd(extents_.size() - 1, piece, room) : void(piece.copy(room, piece.size()));
+  const size_t bytes = batch.size();
+  const bool large = bytes >= kLeastIndexedAtOnce;
+  while (batch.size() > arena_->room()) {
+    const std::string_view first(batch.data(), FirstEntry(batch).end());
+    Copy(first);
+    batch.remove_prefix(first.size());
   }
-  if (large) indexed_ = End();
-  if (appended_bytes_ - indexed_.bytes >= kIndexStepBytes) Index();
+  if (!batch.empty()) Copy(batch);
+  if (large || appended_bytes_ - indexed_.bytes >= kIndexStepBytes) Index(bytes);
 }
 
 char* Memtable::Extend(size_t bytes) {
@@ -86,7 +76,7 @@ void Memtable::Advance(Cursor& cursor, Consumer consume, uint64_t end_bytes) con
 }
 
 void Memtable::AddMark(LogIndex index) {
-  marks_.emplace_back(index, End());
+  marks_.emplace_back(index, Cursor{extents_.size() - 1, extents_.back().size(), appended_bytes_});
   next_mark_bytes_ = appended_bytes_ + Stride() / 2;  // A window ends a little short of its stride.
 }
 
@@ -104,10 +94,12 @@ void Memtable::AddTo(ValueStock& stock) const {
   stock.memory.push_back(arena_);
 }
 
-void Memtable::Index() {
+void Memtable::Index(uint64_t warm_bytes) {
+  uint64_t cold_bytes = appended_bytes_ - indexed_.bytes - warm_bytes;
   Advance(indexed_, [&](std::string_view entries) {
     // Each entry says where the next begins, so without this the cache misses would come one after another.
-    PrefetchBytes(entries.data(), std::min(entries.size(), ChunkPool::kChunkBytes));
+    PrefetchBytes(entries.data(), std::min({entries.size(), cold_bytes, ChunkPool::kChunkBytes}));
+    cold_bytes -= std::min(entries.size(), cold_bytes);
     index_.Add(indexed_.extent, entries);
   });
 }

@@ -71,8 +71,7 @@ class Memtable {
 
   // Indexes what it holds. Find and Slice do this themselves.
   void PrepareToRead() {
-    if (indexed_.bytes != appended_bytes_) Index();
-    index_.CountSearch();
+    if (indexed_.bytes != appended_bytes_) Index(0);
   }
   const EntryIndex& index() const { return index_; }
 
@@ -91,13 +90,13 @@ class Memtable {
   uint64_t Stride() const;
   // Adds room for entries to the extents.
   char* Extend(size_t bytes);
-  // Requires: it is not empty.
-  Cursor End() const { return {extents_.size() - 1, extents_.back().size(), appended_bytes_}; }
+  void Copy(std::string_view entries) { entries.copy(Extend(entries.size()), entries.size()); }
   // Passes on whole entries from `cursor` to the end, or until it has come `end_bytes` far.
   template <class Consumer>
   void Advance(Cursor& cursor, Consumer consume, uint64_t end_bytes = UINT64_MAX) const;
   void SortIfManyUnsorted();
-  void Index();
+  // The last `warm_bytes` have just been written.
+  void Index(uint64_t warm_bytes);
 
   std::shared_ptr<Arena> arena_;
   std::vector<std::string_view> extents_;  // Each is whole entries. Together they are all batches, in order.
