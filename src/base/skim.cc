@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <cstring>
 
+#include "base/prefetch.h"
 #include "base/raw.h"
 
 namespace tercet {
@@ -18,6 +19,7 @@ constexpr size_t kVectorBytes = sizeof(__m128i);
 constexpr size_t kPlainEndBytes = kVectorBytes + 8;
 constexpr size_t kLeastMatchBytes = 4;
 constexpr size_t kLongestInToken = 15;
+constexpr size_t kAheadBytes = 512;  // Strides and matches leap, which the processor can't foresee.
 constexpr int kSingleSteps = 16;
 constexpr int kProbesOfAStride = 4;  // Then it grows by one.
 
@@ -90,6 +92,7 @@ size_t Skim(std::string_view raw, char* const out) {
     const char* const last = raw.data() + raw.size() - kPlainEndBytes;
     Sightings sightings(raw);
     for (const char* at = done + 1; const size_t distance = sightings.Seek(at, last);) {
+      PrefetchLine(at + kAheadBytes);
       const char* const end = EndOfMatch(at + kLeastMatchBytes, distance, last);
       while (at > done && at - distance > raw.data() && at[-1] == *(at - distance - 1)) --at;
       const size_t literals = at - done;
