@@ -20,7 +20,7 @@ class Ring : private boost::circular_buffer<T> {
     if (Base::full()) Base::set_capacity(std::max<size_t>(2 * Base::capacity(), 2));
     Base::push_back(std::move(item));
   }
-  // For the caller to fill in. Requires: many follow, whose places it brings towards the processor.
+  // For the caller to fill in. It also brings the places of the next few towards the processor.
   T& Append() {
     push_back({});
     T& item = back();

@@ -18,9 +18,11 @@ inline size_t StateHeadBytes(const State& state) {
 [[gnu::always_inline]] inline void AppendEntry(Buffer& batch, std::string_view key, const State& state) {
   constexpr size_t kMostLengthBytes = 20;
   char* const start = batch.Room(kMostLengthBytes + key.size() + kMostStateHeadBytes + state.stored.size());
-  char* const key_at = PutVarint(PutVarint(start, key.size()), StateHeadBytes(state) + state.stored.size());
+  const size_t head_bytes = StateHeadBytes(state);
+  char* const key_at = PutVarint(PutVarint(start, key.size()), head_bytes + state.stored.size());
   CopyShort(key_at, key);
   char* const value_at = PutStateHead(key_at + key.size(), state);
+  TERCET_CHECK(value_at == key_at + key.size() + head_bytes);
   batch.Advance(value_at - start + state.stored.copy(value_at, state.stored.size()));
 }
 

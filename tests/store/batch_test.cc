@@ -29,6 +29,21 @@ TEST(Batch, RoundTripsEveryKindOfMutation) {
   }
 }
 
+TEST(Batch, KeepsNumbersOfEveryWidth) {
+  for (int bits = 1; bits < 64; ++bits) {
+    for (const uint64_t number : {(uint64_t{1} << bits) - 1, uint64_t{1} << bits}) {
+      std::string batch;
+      AppendMutation(batch, {.key = "k", .value = "v", .version = number, .expires_at = number}, kLarge);
+      AppendMutation(batch, {.key = "k", .version = 0, .forget_at = number}, kLarge);
+      const std::vector<Entry> entries = EntriesOf(batch);
+      ASSERT_EQ(entries.size(), 2);
+      const State set = Must(ParseState(entries[0].state));
+      EXPECT_TRUE(set.version == number && set.expires_at == number && set.stored == "v");
+      EXPECT_EQ(Must(ParseState(entries[1].state)).forget_at, number);
+    }
+  }
+}
+
 TEST(Batch, HasTheBytesThatTheManualGives) {
   using namespace std::string_literals;
   // The first two entries are as release 0.1.0 wrote them.
