@@ -45,7 +45,8 @@ class Sightings {
     for (int step = 0; step < kSingleSteps && at <= last; ++step, ++at) {
       if (const size_t distance = Note(at)) return distance;
     }
-    for (size_t probes = 2 * kProbesOfAStride; at <= last; at += std::min<size_t>(probes++ / kProbesOfAStride, kPlainEndBytes)) {
+    for (size_t probes = 2 * kProbesOfAStride; at <= last;
+         at += std::min<size_t>(probes++ / kProbesOfAStride, kPlainEndBytes)) {
       if (const size_t distance = Note(at)) return distance;
     }
     return 0;

@@ -60,7 +60,9 @@ TEST(Compressor, SkimsOnlyWhileThatLosesNextToNothing) {
     const std::string piece = Noise(random, 100);
     return "a common key" + piece + piece;
   };
-  const auto short_repeats = [&] { return Noise(random, 20) + words[random() % 20] + words[random() % 20] + words[random() % 20]; };
+  const auto short_repeats = [&] {
+    return Noise(random, 20) + words[random() % 20] + words[random() % 20] + words[random() % 20];
+  };
 
   Compressor compressor;
   // Returns how many of the last inputs were skimmed, and their bytes against the library's.
@@ -69,7 +71,8 @@ TEST(Compressor, SkimsOnlyWhileThatLosesNextToNothing) {
     for (int input = -2000; input < 1000; ++input) {
       std::string text;
       while (text.size() < 4000) text += piece();
-      const size_t used = CheckedSize(text, [&](std::string_view raw, char* out) { return compressor.Compress(raw, out); });
+      const size_t used =
+          CheckedSize(text, [&](std::string_view raw, char* out) { return compressor.Compress(raw, out); });
       if (input < 0) continue;
       outcome.first += used == CheckedSize(text, Skim) ? 1 : 0;
       outcome.second += static_cast<double>(used) / static_cast<double>(CheckedSize(text, Compress)) / 1000;

@@ -118,7 +118,9 @@ static_assert(sizeof(Header) == 32);
 
 // Copies it field by field. A wider read of fields that were just set would wait for every earlier store.
 [[gnu::always_inline]] inline void PutHeader(const Header& header, char* to) {
-  const auto put = [&to](const auto... fields) { ((std::memcpy(to, &fields, sizeof(fields)), to += sizeof(fields)), ...); };
+  const auto put = [&to](const auto... fields) {
+    ((std::memcpy(to, &fields, sizeof(fields)), to += sizeof(fields)), ...);
+  };
   const auto& [kind, flags, room, code, size, client, sequence, slot, mark, number] = header;
   static_assert(std::has_unique_object_representations_v<Header>);
   put(kind, flags, room, code, size, client, sequence, slot, mark, number);
