@@ -37,6 +37,7 @@ These are the [journal](../README.md)'s pages on the cost of requests, overload,
 | [What grew with the cluster](../scaling.md) | decision | current |
 | [Reads in stages](../staged-reads.md) | decision | current |
 | [Staged writes](../staged-writes.md) | decision | current |
+| [The last microsecond of a write](../the-last-microsecond.md) | decision | current |
 | [What the top costs on the rollout mix](../top-cost.md) | decision | current |
 | [What a wide cluster pays for its beats](../wide-clusters.md) | decision | current |
 | [What is left in the cost and the tail of a write](../write-costs.md) | decision | current |

@@ -31,6 +31,7 @@ Begin a new patch with a line such as `Base: 016d6a7b. Result: No gain.`, and na
 | [index-at-the-commit](index-at-the-commit.patch) | 6fa6f339 | No gain on owners, and a loss on backups. | [Staged writes](../staged-writes.md) |
 | [index-only-backups](index-only-backups.patch) | 20382c5 | Built and measured. Not kept. | [What a backup does with the log](../backup-top.md) |
 | [io-uring](io-uring.patch) | c670876 | No gain in rate. | [Disk and network: how to issue I/O, and what to compress](../disk-and-network.md) |
+| [keys-wait-for-the-table](keys-wait-for-the-table.patch) | cdc41916 | No gain. With PLAIN=1 in the environment, keys wait but copies are as before. | [The last microsecond of a write](../the-last-microsecond.md) |
 | [levelled](levelled.patch) | c670876 | Lost to tiered merges. | [The shape of the deep levels, and where values go](../deep-levels.md) |
 | [log-allocated-ahead](log-allocated-ahead.patch) | 351bcbca | Served none of the reads that it was meant for. | [H26. A node with no byte free could not start](../bugs/H26-a-node-with-no-byte-free-cannot-start.md) |
 | [marks-borrow-room](marks-borrow-room.patch) | 7f4c73bb | Other programs take the borrowed room. | [LD3. A disk with no byte free left the marks and the saved time stale](../bugs/LD3-a-full-disk-left-the-marks-stale.md) |
