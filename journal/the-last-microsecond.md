@@ -16,7 +16,7 @@ a plain build, 650,000 writes a second, 256 shards and a real disk. Its total ha
 |---|---|---|---|---|---|---|
 | Parsing, routing and staging | 479 | 201 | 19 | | 698 | Two passes over each command, and three copies |
 | Sockets | 220 | 316 | 68 | 42 | 646 | The bytes, and a receive for each client and round |
-| Sleeping and waking | 138 | 268 | 65 | 32 | 503 | Half is the gateway's waking of its clients |
+| Sleeping and waking | 138 | 268 | 65 | 32 | 503 | The gateway wakes a client with nearly each send |
 | Memtables | 121 | | 270 | | 391 | Four cold lines for each write, on three nodes |
 | Hand-offs and merges | 196 | | 95 | 99 | 390 | A sort, LZ4 and three copies of each file |
 | The log | 246 | | 119 | | 366 | Three copies, with their checksums and syncs |
@@ -37,7 +37,7 @@ operations. To reach 4.1 µs, every row would have to lose a sixth.
 | Change | By itself, in four local pairs | Its price |
 |---|---|---|
 | **The log's batches are skimmed.** After 16 bytes with no match, our own LZ4 encoder strides. | 52, 62, 61 and 70 ns | 0.9% more bytes of log on the mix, and about 3% at most |
-| **Nothing is read whole just after it was set in parts:** frames' headers, the read mode, an awaited reply, a state's head. Such a load waits for every earlier store, and those miss the cache. | 60 to 90 ns in three of those pairs | None |
+| **Nothing is read whole just after it was set in parts:** frames' headers, the read mode, an awaited reply, a state's head. Such a load waits for every earlier store, and those miss the cache. | 90, 54 and 54 ns in three of those pairs | None |
 
 Those are differences of the functions' own samples. Formats are unchanged: any release expands a skimmed block.
 
@@ -79,7 +79,7 @@ packed, and varied by a quarter between twins.
 
 | Idea | Alone | In the cluster |
 |---|---|---|
-| Copy large batches to the memtable with non-temporal stores | 30 ns an entry against 50 | The stalls moved from the prefetch to the stores: -8, +8 and +24 ns in local pairs |
+| Copy large batches to the memtable with non-temporal stores | 30 ns an entry against 50 | The stalls moved from the prefetch to the stores: -8, +8 and +34 ns in local pairs |
 | Keys wait in a row that reads scan, and enter the table a thousand at a time, so that each page is found once | 11 ns against 20 | 201 ns against 228, and more prefetching took that back |
 | Huge pages everywhere | | 1 to 4% on write nodes and 3 to 5% on backups, [as before](page-faults.md), where they caused failovers |
 | An encoder with no branches on lengths, and 64 bytes at a step | No faster, and slower on JSON | |

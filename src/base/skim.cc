@@ -92,7 +92,9 @@ size_t Skim(std::string_view raw, char* const out) {
   if (raw.size() > kPlainEndBytes) {
     const char* const last = raw.data() + raw.size() - kPlainEndBytes;
     Sightings sightings(raw);
-    for (const char* at = done + 1; const size_t distance = sightings.Seek(at, last);) {
+    for (const char* at = done + 1; at <= last;) {
+      const size_t distance = sightings.Seek(at, last);
+      if (distance == 0) break;
       PrefetchLine(at + kAheadBytes);
       const char* const end = EndOfMatch(at + kLeastMatchBytes, distance, last);
       while (at > done && at - distance > raw.data() && at[-1] == *(at - distance - 1)) --at;
