@@ -91,8 +91,8 @@ TEST(Compressor, TakesInputsThatAreTooLongToSkim) {
   std::mt19937 random(1);
   Compressor compressor;
   for (size_t input = 0; input < 200; ++input) {
-    const std::string piece = Noise(random, 20'000);
-    CheckedSize(piece + piece + (input % 2 == 0 ? piece + piece : ""),
+    const std::string piece = Noise(random, 64);
+    CheckedSize(piece + std::string(input % 2 == 0 ? kMostSkimmedBytes : 1000, 'z') + piece,
                 [&](std::string_view raw, char* out) { return compressor.Compress(raw, out); });
   }
 }
