@@ -3,12 +3,14 @@
 Appends one line of JSON each second, with the milliseconds of each. The write goes through a gateway, on a connection
 of its own. The round trip is the opening of a TCP connection to one node after another, which the kernel answers.
 
-Usage: baseline.py OUTPUT_FILE PASSWORD_FILE GATEWAY NODE,...    (each address is HOST:PORT)
+Usage: baseline.py OUTPUT_FILE PASSWORD_FILE GATEWAY NODE,... [CA_FILE]
+Each address is HOST:PORT. With a file of authorities, the write uses TLS.
 """
 import contextlib
 import itertools
 import json
 import socket
+import ssl
 import sys
 import threading
 import time
@@ -31,8 +33,10 @@ def milliseconds_of(action: Callable[[], object]) -> float:
     return round(1e3 * (time.monotonic() - began), 2)
 
 
-def lone_writes(gateway: str, password: bytes) -> Iterator[float]:
-    with connect(gateway) as connection, connection.makefile("rb") as replies:
+def lone_writes(gateway: str, password: bytes, tls: ssl.SSLContext | None) -> Iterator[float]:
+    plain = connect(gateway)
+    connection = tls.wrap_socket(plain, server_hostname=gateway.rpartition(":")[0]) if tls else plain
+    with connection, connection.makefile("rb") as replies:
         def ask(*words: bytes) -> None:
             connection.sendall(b"*%d\r\n" % len(words) + b"".join(b"$%d\r\n%s\r\n" % (len(w), w) for w in words))
             if not replies.readline().startswith(b"+"):
@@ -63,9 +67,10 @@ def collect(source: Callable[[], Iterator[float]], samples: list[float | None]) 
 
 
 def main() -> None:
-    output, password_file, gateway, nodes = sys.argv[1:]
+    output, password_file, gateway, nodes, *ca_file = sys.argv[1:]
+    tls = ssl.create_default_context(cafile=ca_file[0]) if ca_file else None
     password = Path(password_file).read_bytes().strip()
-    sources: dict[str, Callable[[], Iterator[float]]] = {"lone_write_ms": lambda: lone_writes(gateway, password),
+    sources: dict[str, Callable[[], Iterator[float]]] = {"lone_write_ms": lambda: lone_writes(gateway, password, tls),
                                                          "round_trip_ms": lambda: round_trips(nodes.split(","))}
     samples: dict[str, list[float | None]] = {name: [] for name in sources}
     for name, source in sources.items():

@@ -8,8 +8,8 @@
 #   host.sh OPTION... tercet COMMAND [FLAG...]     runs create, status, remove or salvage against the cluster
 #   host.sh OPTION... watch                        records what this host's servers use, into LOGS/usage.jsonl
 #   host.sh OPTION... watch-status [FLAG...]       records the cluster's status, into LOGS/status.jsonl
-#   host.sh OPTION... watch-baseline NODES         times lone writes through this host's gateway, and bare round trips
-#                                                  to NODES, into LOGS/baseline.jsonl
+#   host.sh OPTION... watch-baseline NODES [CA]    times lone writes through this host's gateway, and bare round trips
+#                                                  to NODES, into LOGS/baseline.jsonl. CA is a file, for TLS
 #   host.sh OPTION... list                         prints the folders and logs that processes have left on this host
 #   host.sh OPTION... stop                         kills what it started on this host, and keeps the data
 #
@@ -152,7 +152,8 @@ case ${1-} in
     check_started
     ;;
   watch-baseline)
-    start watch-baseline python3 "$scripts/baseline.py" "$logs/baseline.jsonl" "$secrets/password" "$address:$port" "${2-}"
+    start watch-baseline python3 "$scripts/baseline.py" "$logs/baseline.jsonl" "$secrets/password" "$address:$port" \
+      "${2-}" "${@:3}"
     check_started
     ;;
   list) find "$data" "$logs" -mindepth 1 -maxdepth 1 ! -name lost+found ;;

@@ -13,10 +13,13 @@
 
 namespace tercet {
 
-// Names a request to whoever submitted it. The upper half names its connection.
+// Names a request to whoever submitted it. The upper half names its connection, but for the top bit.
 using Ticket = uint64_t;
 
-inline uint32_t ConnectionOf(Ticket ticket) { return static_cast<uint32_t>(ticket >> 32); }
+// The write comes in a stream that keeps kFarBeat, and may wait for that.
+inline constexpr Ticket kAtFarBeat = Ticket{1} << 63;
+
+inline uint32_t ConnectionOf(Ticket ticket) { return static_cast<uint32_t>((ticket & ~kAtFarBeat) >> 32); }
 
 // The code of a write that WriteListener::Bars.
 inline constexpr Code kBarred = Code::kStale;

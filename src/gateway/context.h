@@ -84,6 +84,7 @@ struct Context {
   size_t writes_under_way = 0;
   size_t lone_requests = 0;  // Those under way that were their clients' only ones when they left.
   Instant streams_until;
+  size_t far_links = 0;  // Those in use, as of the last tick.
   struct Dials {
     size_t under_way = 0;
     Instant opened_at;  // The last direct link was.
@@ -113,6 +114,10 @@ struct Context {
   size_t connection_bytes = 0;  // kConnectionBytes for each client.
   size_t reserved_bytes = 0;    // For the replies that are on their way.
 
+  bool wide() const { return far_links >= kManyFarLinks; }
+  bool keeps_far_beat() const { return streaming && wide(); }
+  // Of the rounds.
+  Duration beat() const { return keeps_far_beat() ? kFarBeat : kFlushBeat; }
   bool MissedTicks() const { return now - ticked_at > 300ms; }
   Instant ThawedAt() const { return MissedTicks() && now - ticked_at > options.deadline / 2 ? now : thawed_at; }
   // For how long the thread has just stood still.

@@ -303,7 +303,8 @@ void Dispatcher::Submit(Bytes text, Slot slot, Sort sort, bool writes) {
   if (writes) {
     for (const KeyHash key : write_.changed) requests_.written().OnTaken(requests_.taken(), slot, key);
   }
-  const bool unhurried = !writes && (requests_.unhurried() || context_.runtime.Chaos("gateway.unhurried"));
+  const bool unhurried =
+      requests_.Unhurried(writes) || context_.runtime.Chaos(writes ? "gateway.unhurried_write" : "gateway.unhurried");
   requests_.Add(std::move(text), slot, sort, Flags(writes, client_.protocol) | (unhurried ? link::kUnhurried : 0));
   requests_.ExpectNil(NilOf(sort, write_.guarded()));
 }

@@ -78,7 +78,7 @@ void Link::Pace(Urgency urgency, bool awaited) {
   } else if (awaited) {
     ReadPromptly(kPromptFor);
   } else if (context_.streaming && awaited_ == 0 && context_.now >= prompt_until_) {
-    rounds_.Join(*stream_, context_.now);
+    rounds_.Join(*stream_, context_.now, context_.beat());
   }
 }
 
@@ -225,6 +225,7 @@ void Link::Tick() {
   const bool idle = std::exchange(requests_at_tick_, requests_) == requests_ && requests_ == replies_;
   idle_ticks_ = idle ? std::min(idle_ticks_ + 1, kTicksBeforeRest) : 0;
   if (idle) output_->Shrink();
+  if (far_ && idle_ticks_ < kTicksBeforeRest) ++context_.far_links;
   if (requests_ != replies_ || hailing_) ++silent_ticks_;
   if (SilentTooLong()) {
     context_.runtime.Count("gateway.link_given_up");
@@ -233,6 +234,7 @@ void Link::Tick() {
   const bool rests = idle_ticks_ == kTicksBeforeRest && !hailing_;
   if (++ticks_since_hail_ <= (rests ? kTicksPerHailAtRest : kTicksPerHail)) return;
   ticks_since_hail_ = 0;
+  far_ = stream_->least_round_trip() >= kFarRoundTrip;
   Hail(false);
 }
 

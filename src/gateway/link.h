@@ -115,7 +115,7 @@ class Link final : StreamHandler {
     rounds_.Leave(*stream_);
   }
   // So many requests under way pay for the packets and wake-ups of their replies, which then wait for nothing.
-  bool busy() const { return requests_ - replies_ >= kCrowd / 2; }
+  bool busy() const { return requests_ - replies_ >= (context_.wide() ? kCrowd : kCrowd / 2); }
   bool crowded() const { return requests_ - replies_ >= kCrowd; }
   bool SilentAndDown() const;
   bool SilentTooLong() const;
@@ -131,6 +131,7 @@ class Link final : StreamHandler {
   Ending ending_ = Ending::kFailed;
   std::string error_;
   bool retiring_ = false;
+  bool far_ = false;
 
   uint64_t requests_ = 0;
   uint64_t replies_ = 0;

@@ -18,6 +18,13 @@ inline constexpr size_t kClientsOfACrowd = 256;
 // For how long either is taken to go on. It spans the lulls between an owner's commits.
 inline constexpr Duration kStreamLingers = 32ms;
 
+// Across machines, each round of a thread with many links makes a thin packet on each, and one more from each owner to
+// each of its standbys. Their cost then delays a pipeline more than a longer wait does. So with this many links that
+// are in use and far, a stream keeps kFarBeat: in the rounds, in its owners' flushes and in their replies. On a near
+// link the wait would outweigh all else. See journal/far-links.md.
+inline constexpr size_t kManyFarLinks = 8;
+inline constexpr Duration kFarRoundTrip = 1ms;
+
 inline constexpr Duration kRoundGap = kFlushBeat / 2;  // What is put off runs halfway between rounds too.
 inline constexpr Duration kLeadOfBeat = 1ms;
 inline void AtNextRound(Runtime& runtime, Task task) { AtNextBeat(runtime, kRoundGap, std::move(task), kLeadOfBeat); }
@@ -34,13 +41,13 @@ class RoundMembership {
  public:
   bool holds(Instant now) const { return now < until_; }
 
-  void Join(Stream& stream, Instant now) {
+  void Join(Stream& stream, Instant now, Duration beat) {
     if (until_ - now > kStreamLingers / 2) return;
     until_ = now + kStreamLingers;
-    stream.ReadAtBeats(kStreamLingers);
+    stream.ReadAtBeats(kStreamLingers, beat);
   }
   void Leave(Stream& stream) {
-    if (std::exchange(until_, {}) != Instant()) stream.ReadAtBeats({});
+    if (std::exchange(until_, {}) != Instant()) stream.ReadAtBeats({}, {});
   }
 
  private:

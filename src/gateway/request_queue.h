@@ -92,7 +92,8 @@ class RequestQueue {
     eager_ = pace.eager(context_.now);
     in_round_ = in_round;
   }
-  bool unhurried() const { return unhurried_; }
+  // Whether the next request gets link::kUnhurried.
+  bool Unhurried(bool writes) const { return writes ? patient_ && context_.keeps_far_beat() : unhurried_; }
   // For the order that has just been added.
   void ExpectNil(PendingRequest::Nil kind) {
     nils_.OnTaken(tail_ - 1, head_);

@@ -145,7 +145,9 @@ size_t Session::OnInput(const Bytes& input) {
   input_.Clear();
   if (const uint64_t received = consumed_ + input.size(); received > received_) {
     dispatcher_.connection_tracker().OnInput(received, consumed_ == received_ && dispatcher_.at_rest(),
-                                             in_round ? kFlushBeat : Duration());
+                                             !in_round         ? Duration()
+                                             : context_.wide() ? kFarBeat
+                                                               : kFlushBeat);
     dispatcher_.quarantine_check().OnInput();
     orders().outage_clock().OnArrival(received, context_.now);
     if (AwaitsProof() && consumed_ == received_) NoteReading();
@@ -367,12 +369,12 @@ void Session::JoinOrLeaveRounds() {
   const Instant now = context_.now;
   const bool patient = context_.streaming && pace_.patient(now);
   // A crowd's clients send too seldom to pay for joining, and their loop rests anyway.
-  const bool only_writes = dispatcher_.writes_in_a_row() >= kWritesOfAWriter &&
+  const bool only_writes = dispatcher_.writes_in_a_row() >= kWritesOfAWriter && !context_.keeps_far_beat() &&
                            now - context_.off_beat_at >= kStreamLingers && context_.lone_requests < kClientsOfACrowd;
   if (input_.bytes() > kSmallBytes || !(patient || only_writes)) {
     rounds_.Leave(*stream_);
   } else if (patient || dispatcher_.idle()) {
-    rounds_.Join(*stream_, now);
+    rounds_.Join(*stream_, now, context_.beat());
   }
 }
 

@@ -22,6 +22,15 @@ constexpr size_t kMaxUnconsumedBytes = 4 * kMaxRequestBytes;
 constexpr size_t kBytesPerTurn = 2 * kMiB;
 constexpr size_t kHandlerBytes = 512;  // About a client's session.
 
+// Nothing if the socket is not one of TCP, or the kernel does not know.
+std::optional<uint32_t> AskTcp(const Fd& socket, __u32 tcp_info::*field) {
+  tcp_info info{};
+  info.*field = UINT32_MAX;
+  socklen_t size = sizeof(info);
+  if (getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0 || info.*field == UINT32_MAX) return {};
+  return info.*field;
+}
+
 }  // namespace
 
 class Connection::Handle final : public Stream {
@@ -50,12 +59,11 @@ class Connection::Handle final : public Stream {
     return queued_bytes() + static_cast<size_t>(in_kernel);
   }
   size_t bytes_in_window() const override {
-    tcp_info info{};
-    socklen_t size = sizeof(info);
     // Linux tells the window from 5.4 on.
-    const bool known = getsockopt(self_->socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
-                       size >= offsetof(tcp_info, tcpi_snd_wnd) + sizeof(info.tcpi_snd_wnd);
-    return std::min<size_t>(undelivered_bytes(), known ? info.tcpi_snd_wnd : SIZE_MAX);
+    return std::min<size_t>(undelivered_bytes(), AskTcp(self_->socket_, &tcp_info::tcpi_snd_wnd).value_or(UINT32_MAX));
+  }
+  Duration least_round_trip() const override {
+    return AskTcp(self_->socket_, &tcp_info::tcpi_min_rtt).value_or(0) * 1us;
   }
   size_t queued_bytes() const override {
     return self_->output_.size() + (self_->transport_ ? self_->transport_->held_output() : 0);
@@ -69,8 +77,8 @@ class Connection::Handle final : public Stream {
   void Expect(size_t bytes) override { self_->input_.Expect(bytes); }
   size_t pinned_bytes() const override { return self_->output_.pinned_bytes(); }
   void ExpectCopies(size_t count) override { self_->input_.ExpectCopies(count); }
-  void ReadAtBeats(Duration length) override {
-    if (self_->socket_) self_->loop_.WatchAtBeats(self_->socket_.get(), self_->interest_, *self_, length);
+  void ReadAtBeats(Duration length, Duration beat) override {
+    if (self_->socket_) self_->loop_.WatchAtBeats(self_->socket_.get(), self_->interest_, *self_, length, beat);
   }
   Address remote() const override { return self_->remote_; }
   Address local() const override {

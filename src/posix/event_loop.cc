@@ -9,7 +9,6 @@
 
 #include "base/check.h"
 #include "base/prefetch.h"
-#include "runtime/schedule.h"
 
 namespace tercet::posix {
 namespace {
@@ -101,7 +100,7 @@ void EventLoop::Unwatch(int fd, Watcher& watcher) {
   }
 }
 
-void EventLoop::WatchAtBeats(int fd, uint32_t events, Watcher& watcher, Duration length) {
+void EventLoop::WatchAtBeats(int fd, uint32_t events, Watcher& watcher, Duration length, Duration beat) {
   const epoll_event event{.events = events, .data = {.ptr = &watcher}};
   if (length == Duration()) {
     if (at_beats_.contains(fd) && MoveWatch(fd, event, beat_epoll_, epoll_)) at_beats_.erase(fd);
@@ -110,17 +109,18 @@ void EventLoop::WatchAtBeats(int fd, uint32_t events, Watcher& watcher, Duration
   if (!beat_epoll_) beat_epoll_ = Fd(epoll_create1(EPOLL_CLOEXEC));
   if (!at_beats_.contains(fd) && !MoveWatch(fd, event, epoll_, beat_epoll_)) return;
   at_beats_[fd] = {event, BootClock() + length};
+  beat_ = beat;
   AwaitBeat();
 }
 
 void EventLoop::AwaitBeat() {
   if (at_beats_.empty() || std::exchange(awaits_beat_, true)) return;
   const Duration wall = std::chrono::system_clock::now().time_since_epoch();
-  const int64_t next = wall / kFlushBeat + 1;
-  beat_ = next == beat_ ? next + 1 : next;
+  const Duration next = (wall / beat_ + 1) * beat_;
+  planned_beat_ = next == planned_beat_ ? next + beat_ : next;
   // The output of a look takes about half as long again.
   const Duration cost = usual_look_cost_ * 3 / 2;
-  After(beat_ * kFlushBeat - std::clamp(cost, kLeastLeadOfBeat, kMostLeadOfBeat) - wall, [this] { BeginLook(); });
+  After(planned_beat_ - std::clamp(cost, kLeastLeadOfBeat, kMostLeadOfBeat) - wall, [this] { BeginLook(); });
 }
 
 void EventLoop::BeginLook() {

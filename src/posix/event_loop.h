@@ -42,9 +42,9 @@ class EventLoop {
   // Also cancels events that this turn has yet to deliver.
   void Unwatch(int fd, Watcher& watcher);
 
-  // For this long, the descriptor does not wake the loop, which looks at it only once in each kFlushBeat of the
+  // For this long, the descriptor does not wake the loop, which looks at it only once in each `beat` of the
   // wall clock, early enough to be done by its end. Zero ends that. Requires: it is watched, for these events.
-  void WatchAtBeats(int fd, uint32_t events, Watcher& watcher, Duration length);
+  void WatchAtBeats(int fd, uint32_t events, Watcher& watcher, Duration length, Duration beat);
 
   // Holds a loop that would wake more often than this, for long, to one turn in each `gap`.
   void SpaceTurns(Duration gap) { turn_gap_ = gap; }
@@ -105,7 +105,8 @@ class EventLoop {
   Fd beat_epoll_;
   std::map<int, AtBeats> at_beats_;
   bool awaits_beat_ = false;
-  int64_t beat_ = 0;  // The latest for which a look was planned, counted on the wall clock.
+  Duration beat_{};
+  Duration planned_beat_{};  // The latest for which a look was planned, on the wall clock.
   std::vector<epoll_event> looked_;
   std::span<epoll_event> looked_rest_;  // Those that have yet to be delivered.
   Duration look_cost_{};                // Of the present look, so far.

@@ -66,8 +66,11 @@ class Stream {
   // Says how many copies of a long message the handler makes in one turn, so that their memory can be ready. Unless
   // told, the stream allows for an owner's, which copies a write to its batch, its record and its memtable.
   virtual void ExpectCopies(size_t /*count*/) {}
-  // For this long, input may wait until just before the next kFlushBeat, and so share a wake-up. Zero ends that.
-  virtual void ReadAtBeats(Duration /*length*/) {}
+  // For this long, input may wait until just before the next multiple of `beat`, and so share a wake-up. Zero ends
+  // that. A loop's streams all follow the beat that was named last.
+  virtual void ReadAtBeats(Duration /*length*/, Duration /*beat*/) {}
+  // What the network alone takes, without the queues of either process. Zero if unknown. It costs a system call.
+  virtual Duration least_round_trip() const = 0;
   virtual Address remote() const = 0;
   // The address that the other end of an accepted stream has reached. Empty unless that is one of TCP.
   virtual Address local() const = 0;

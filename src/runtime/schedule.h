@@ -8,6 +8,8 @@ namespace tercet {
 
 // Under a steady stream of writes, owners append them at this beat.
 inline constexpr Duration kFlushBeat = 4ms;
+// Or at this one, if its gateways spread it over many far nodes. See gateway/pacing.h.
+inline constexpr Duration kFarBeat = 2 * kFlushBeat;
 
 // How long ago the wall clock showed a multiple of `period`. So machines whose clocks agree keep the same beat.
 inline Duration SinceBeat(Runtime& runtime, Duration period) {

@@ -47,11 +47,17 @@ bool Links::Passes(HostId from, HostId to) const {
   return pair == pairs_.end() || !pair->second.cut;
 }
 
-Slowness Links::Draw(HostId from, HostId to) {
-  Slowness total{scheduler_.random().Between(20us, 250us)};
+Slowness Links::SlownessOf(HostId from, HostId to) const {
+  Slowness total;
   Add(total, hosts_[from].slowness);
   Add(total, hosts_[to].slowness);
   if (const auto pair = pairs_.find({from, to}); pair != pairs_.end()) Add(total, pair->second.slowness);
+  return total;
+}
+
+Slowness Links::Draw(HostId from, HostId to) {
+  Slowness total = SlownessOf(from, to);
+  total.delay += scheduler_.random().Between(20us, 250us);
   return total;
 }
 

@@ -32,6 +32,8 @@ class Links {
   bool Connects(HostId from, HostId to) const { return hosts_[from].dials && Passes(from, to) && Passes(to, from); }
   // Runs `retry` shortly after the next time that any link is mended.
   void AwaitRepair(Task retry) { waiting_.push_back(std::move(retry)); }
+  // What it adds to the ordinary latency, and its rate.
+  Slowness SlownessOf(HostId from, HostId to) const;
   // Draws the latency of one packet, and gives the link's rate.
   Slowness Draw(HostId from, HostId to);
   // Queues bytes behind all that the host has sent to anyone. Returns how long they take to leave it.

@@ -32,6 +32,12 @@ class Socket::Handle final : public Stream {
     if (std::exchange(socket_->input_paused_, paused) && !paused) OfferAgain();
   }
   void Expect(size_t bytes) override { socket_->expected_ = bytes; }
+  Duration least_round_trip() const override {
+    if (!socket_->peer_) return {};
+    const HostId near = socket_->host_;
+    const HostId far = socket_->peer_->host_;
+    return socket_->links_.SlownessOf(near, far).delay + socket_->links_.SlownessOf(far, near).delay;
+  }
   Address remote() const override { return socket_->remote_; }
   Address local() const override { return socket_->peer_ ? socket_->peer_->remote_ : Address(); }
   const Socket& socket() const { return *socket_; }

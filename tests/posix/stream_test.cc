@@ -42,6 +42,10 @@ INSTANTIATE_TEST_SUITE_P(Tls, Streams, testing::Bool());
 
 TEST_P(Streams, ComeFromTheSourceHost) { EXPECT_EQ(accepted_->remote().host, "127.0.0.2"); }
 
+TEST_P(Streams, KnowTheirLeastRoundTrip) {
+  EXPECT_THAT(client_.stream->least_round_trip(), testing::AllOf(testing::Gt(0ms), testing::Lt(1s)));
+}
+
 TEST_P(Streams, ThatAreReadAtBeatsGetAllTheirInputInFewPiecesAndThenTheirEnd) {
   Handler handler;
   size_t received = 0;
@@ -55,7 +59,7 @@ TEST_P(Streams, ThatAreReadAtBeatsGetAllTheirInputInFewPiecesAndThenTheirEnd) {
   client_.stream->Write("x");
   ASSERT_TRUE(Until([&] { return received == 1; }));
 
-  accepted_->ReadAtBeats(1h);
+  accepted_->ReadAtBeats(1h, kFarBeat);
   const Instant began = runtime_->Now();
   size_t sent = 1;
   size_t seen = 1;
@@ -64,9 +68,9 @@ TEST_P(Streams, ThatAreReadAtBeatsGetAllTheirInputInFewPiecesAndThenTheirEnd) {
     pieces += std::exchange(seen, received) != received ? 1 : 0;
     return received == 400;
   }));
-  EXPECT_LE(pieces, 2 + (runtime_->Now() - began) / kFlushBeat);
+  EXPECT_LE(pieces, 2 + (runtime_->Now() - began) / kFarBeat);
 
-  accepted_->ReadAtBeats(1ms);
+  accepted_->ReadAtBeats(1ms, kFlushBeat);
   Idle();
   client_.stream.reset();
   EXPECT_TRUE(Until([&] { return handler.closed; }));

@@ -49,6 +49,16 @@ TEST_P(UnhurriedRun, GivesNoOldAnswer) {
 
 INSTANTIATE_TEST_SUITE_P(Seed, UnhurriedRun, testing::Range<uint64_t>(77, 85), testing::PrintToStringParamName());
 
+class FarBeatRun : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(FarBeatRun, LosesAndRepeatsNoWrite) {
+  const RunResult result = RunWithFaults(GetParam(), {.through_gateways = true, .forced = {"gateway.unhurried_write"}});
+  EXPECT_EQ(result.failure, "") << result.details;
+  EXPECT_TRUE(result.counters.contains("write.far_beats"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, FarBeatRun, testing::Range<uint64_t>(1, 7), testing::PrintToStringParamName());
+
 TEST(Harness, ALoadWithNoAcknowledgedWriteProvesNothing) {
   Cluster cluster(1);
   ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));

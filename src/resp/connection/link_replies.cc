@@ -4,6 +4,7 @@ namespace tercet::resp::link {
 namespace {
 
 constexpr Duration kLongestHold = 2ms;
+constexpr Duration kLongestFarHold = kFarBeat - 2ms;
 // Holds end at multiples of this, so that those of many links share a wake-up.
 constexpr Duration kHoldGrain = 500us;
 
@@ -26,15 +27,18 @@ void LinkReplies::Flush() {
   for (Tally& tally : tallies_) tally.held = false;
   if (std::exchange(holding_, false)) hold_.Reset();
   if (frames_.empty()) return;
+  runtime_.Count("resp.link.reply_packets");
   stream_.Write(frames_.view());
   frames_.Clear();
   output_.Set(total_bytes_, stream_.queued_bytes());
 }
 
 void LinkReplies::OnTurnEnd() {
-  if (due_ || tallies_[0].closes_gaps() || tallies_[1].closes_gaps()) return Flush();
+  const bool far = far_writes_ > 0;
+  if (due_ || (tallies_[0].closes_gaps() && !far) || tallies_[1].closes_gaps()) return Flush();
   if (frames_.empty() || std::exchange(holding_, true)) return;
-  runtime_.After(kLongestHold - SinceBeat(runtime_, kHoldGrain), hold_.Bind([this] { Flush(); }));
+  const Duration hold = far ? kLongestFarHold : kLongestHold;
+  runtime_.After(hold - SinceBeat(runtime_, kHoldGrain), hold_.Bind([this] { Flush(); }));
 }
 
 }  // namespace tercet::resp::link

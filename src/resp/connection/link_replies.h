@@ -15,6 +15,9 @@ namespace tercet::resp::link {
 // client gets its replies in order, so they are of little use to it while earlier ones are missing. Hence replies to
 // requests that `kCanWait` are held while they leave a gap among those of their kind, for 2 ms at most. Any other reply
 // leaves in its turn of the loop, with all that are held. See journal/gateway-rounds.md.
+//
+// A stream that keeps kFarBeat commits in steps that lie further apart. Its replies are held for most of that beat, and
+// those to reads go with them.
 class LinkReplies {
  public:
   // A request's place among those that can wait.
@@ -22,6 +25,7 @@ class LinkReplies {
     uint32_t number = 0;
     bool can_wait = false;
     bool writes = false;
+    bool at_far_beat = false;
   };
 
   // What the stream has queued is counted in `output` and `total_bytes`.
@@ -33,7 +37,10 @@ class LinkReplies {
   // Each request that has begun must get one reply.
   Place OnRequest(const Header& request) {
     const bool writes = (request.flags & kWrites) != 0;
-    return (request.flags & kCanWait) != 0 ? Place{++tallies_[writes].begun, true, writes} : Place();
+    if ((request.flags & kCanWait) == 0) return {};
+    const bool at_far_beat = writes && (request.flags & kUnhurried) != 0;
+    far_writes_ += at_far_beat ? 1 : 0;
+    return {++tallies_[writes].begun, true, writes, at_far_beat};
   }
 
   // The body is `reply` if there is one.
@@ -46,7 +53,8 @@ class LinkReplies {
       frames_.Append(plain);
     }
     if (place.can_wait) tallies_[place.writes].OnReply(place.number);
-    due_ |= !place.can_wait;
+    due_ |= !place.can_wait || (place.writes && !place.at_far_beat && far_writes_ > 0);
+    far_writes_ -= place.at_far_beat ? 1 : 0;
     if (frames_.size() >= kSmallBytes) Spill();
     at_turn_end_.Request();
   }
@@ -84,6 +92,7 @@ class LinkReplies {
   size_t& total_bytes_;
   Buffer frames_;
   std::array<Tally, 2> tallies_;  // Of reads, and of writes.
+  uint32_t far_writes_ = 0;       // Those under way that keep kFarBeat.
   bool due_ = false;
   bool holding_ = false;
   Deferred at_turn_end_;

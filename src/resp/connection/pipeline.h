@@ -67,6 +67,9 @@ class Pipeline {
   // An update that is added from now on is left undone, if its reply would pass this size.
   void set_reply_room(size_t bytes) { reply_room_ = bytes; }
 
+  // Whether the writes that are submitted from now on may wait for kFarBeat.
+  void set_at_far_beat(bool may_wait) { pace_ = may_wait ? kAtFarBeat : 0; }
+
   // The name of the writes that are added from now on. Only a gateway's have one, and all have the same sender.
   void set_write_id(WriteId id) { write_id_ = id; }
   // Whether the latest command is for the backend to write. Requires: it has not been answered.
@@ -146,7 +149,7 @@ class Pipeline {
   };
 
   Entry& At(uint64_t sequence) { return ring_[sequence]; }
-  Ticket TicketOf(uint32_t sequence) const { return Ticket{session_} << 32 | sequence; }
+  Ticket TicketOf(uint32_t sequence) const { return pace_ | Ticket{session_} << 32 | sequence; }
   void AddPlain(PlainReply reply);
   Entry& Push(Slot slot);
   void ShrinkTables();
@@ -197,6 +200,7 @@ class Pipeline {
 
   Context& context_;
   const SessionId session_;
+  Ticket pace_ = 0;
   const Client& client_;
   RetryGuard* guard_ = nullptr;  // Null for a gateway's client.
   RetryOrder retry_order_;

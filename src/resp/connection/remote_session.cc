@@ -149,7 +149,9 @@ void RemoteSession::Start(const Header& header, const std::optional<std::string_
   if (pipeline_.empty()) pipeline_.OnCaughtUp();
   if (client_.permit != sender_.permit()) client_.permit = sender_.permit();
   client_.protocol = (header.flags & kResp3) != 0 ? Protocol::kResp3 : Protocol::kResp2;
-  client_.read_mode = {.from_backup = (header.flags & kFromBackup) != 0, .unhurried = (header.flags & kUnhurried) != 0};
+  const bool unhurried = (header.flags & kUnhurried) != 0;
+  client_.read_mode = {.from_backup = (header.flags & kFromBackup) != 0, .unhurried = unhurried && !writes};
+  if (writes) pipeline_.set_at_far_beat(unhurried);
   if ((header.flags & kLocal) != 0) {
     client_.read_mode.local_since = Instant();
     client_.read_mode.at_least = header.mark;

@@ -86,7 +86,7 @@ enum Flag : uint8_t {
   kNeverApplied = 64,  // Of the refusal of such a write: no earlier sending was applied, or can be.
   kOffBeat = 128,      // Of the reply to a write: its node does not now hold a thin stream of writes until the beat.
 };
-// Of a read, as in ReadMode. Older nodes ignore it.
+// Of a read, as in ReadMode. A write with it may wait for kFarBeat. Older nodes ignore it.
 inline constexpr uint8_t kUnhurried = 128;
 // Of a request: its reply may briefly wait for those before it. Older nodes ignore it.
 inline constexpr uint8_t kCanWait = 64;

@@ -27,7 +27,8 @@ void GroupCommit::Begin() {
   stream_ &= now - began_ < 4 * kLongestStreamWait;
   began_ = now;
   overlapped_ = in_flight() > 0;
-  beat_ = stream_ ? pacer_.beat() : kFlushBeat;
+  far_ &= stream_;
+  beat_ = stream_ ? beat() : kFlushBeat;
   if (stream_ || sparing_) return AwaitBeat(beat_);
   runtime_.Post(wait_.Bind([this] { OnDue(); }));
 }
@@ -48,7 +49,7 @@ Duration GroupCommit::patience() const { return began_ + (stream_ ? kLongestStre
 
 void GroupCommit::OnBeat(Duration beat) {
   const bool logged = !sparing_ && unlogged_flushes_ == 0;
-  const bool keeps_up = logged && SinceBeat(runtime_, beat) < kMostLateness;
+  const bool keeps_up = logged && (far_ || SinceBeat(runtime_, beat) < kMostLateness);
   const bool thin = open_batches_ >= kHeavyWrites && waiting_writes_ < kWritesInThinBatch * open_batches_;
   const bool behind = heavy_ && !keeps_up && in_flight() > put_off_;
   // The beat that was awaited may be long past.
@@ -105,7 +106,9 @@ void GroupCommit::Flush() {
   lone_writers_.OnFlush();
   heavy_ = waiting_writes_ >= kHeavyWrites * (beat_ / kFlushBeat) || runtime_.Chaos("write.heavy_flush");
   if (heavy_) runtime_.ExpectStream(2 * kLongestStreamWait);
-  stream_ = heavy_ || gauge_.streaming() || (pacer_.beat() > kFlushBeat && !hurried_);
+  far_ = std::exchange(has_far_write_, false);
+  if (far_) runtime_.Count("write.far_beats");
+  stream_ = heavy_ || far_ || gauge_.streaming() || (pacer_.beat() > kFlushBeat && !hurried_);
   hurried_ = false;
   waiting_writes_ = open_batches_ = 0;
 }

@@ -14,7 +14,8 @@ namespace tercet {
 // Each flush costs three syncs and several frames, as much as hundreds of small writes. So writes go once they are due
 // and the last flush has committed, or else when they have waited too long. Those of clients that wait for their
 // replies are due at once. A stream is due at the next beat, which all nodes share, or at the next long
-// beat if the BeatPacer allows one and no client that waits has a write among them.
+// beat if the BeatPacer allows one and no client that waits has a write among them. A stream that gateways have put
+// on kFarBeat keeps that, unless any other write is among them.
 //
 // Waiting for the last commit spares a full loop or disk, but a long link gains nothing by it. So a stream goes at its
 // beat regardless, if this node's log has synced the last flush and its loop is on time.
@@ -28,7 +29,12 @@ class GroupCommit {
   }
   // Follows OnWrite, if a client has sent it.
   void OnClientsWrite(Ticket ticket) {
-    if (lone_writers_.OnWrite(ticket)) Hurry();
+    const bool lone = lone_writers_.OnWrite(ticket);
+    if ((ticket & kAtFarBeat) != 0) {
+      has_far_write_ = true;
+    } else if (lone || far_) {
+      Hurry();
+    }
   }
   // Somebody waits for the open batches, so they are due at the short beat.
   void Hurry();
@@ -48,7 +54,7 @@ class GroupCommit {
   // Whether that is a thin one, whose clients don't wait for their replies.
   bool thin_stream() const { return stream_ && !heavy_; }
   // A stream is flushed at multiples of this on the wall clock.
-  Duration beat() const { return pacer_.beat(); }
+  Duration beat() const { return far_ ? kFarBeat : pacer_.beat(); }
   // When the first write since the last flush came.
   Instant began() const { return began_; }
   // What their reported latency counts from. Few of them wait for all of a long beat, and the BeatPacer reckons with
@@ -87,6 +93,8 @@ class GroupCommit {
   uint64_t put_off_ = 0;
   bool overlapped_ = false;
   bool stream_ = false;
+  bool far_ = false;  // That stream keeps kFarBeat, as its last flush showed.
+  bool has_far_write_ = false;
   bool heavy_ = false;
   bool sparing_ = false;
   StreamGauge gauge_;
