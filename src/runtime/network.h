@@ -70,7 +70,7 @@ class Stream {
   // that. A loop's streams all follow the beat that was named last.
   virtual void ReadAtBeats(Duration /*length*/, Duration /*beat*/) {}
   // What the network alone takes, without the queues of either process. Zero if unknown. It costs a system call.
-  virtual Duration least_round_trip() const = 0;
+  virtual Duration least_round_trip() const { return {}; }
   virtual Address remote() const = 0;
   // The address that the other end of an accepted stream has reached. Empty unless that is one of TCP.
   virtual Address local() const = 0;
