@@ -107,6 +107,18 @@ def test_a_large_slot_map_is_asked_for_sparingly_in_trouble(port):
         assert store.calls["CLUSTER"] <= 2 + 5 * (time.monotonic() - began)
 
 
+def test_a_slow_gateway_is_not_asked_for_its_slot_map_again_and_again(port):
+    def slowly(store, words):
+        time.sleep(0.2)
+        return store.obey("SET", words)
+
+    with ToyStore(port, {"SET": slowly}, every=1) as store:
+        began = time.monotonic()
+        bench(port, "--through=gateway", "--ops=set", "--duration=3s", "--connections=1", "--depth=1", "--no-preload",
+              "--no-read-back")
+        assert store.calls["CLUSTER"] <= 4 + (time.monotonic() - began) / 2
+
+
 @pytest.mark.parametrize("flags, shared", [
     ((), {"DEL"}), (("--sets-apart",), set()), (("--reads-among-writes",), {"DEL", "GET"})])
 def test_which_commands_share_the_connections_of_sets(port, flags, shared):

@@ -44,16 +44,14 @@ class FarBeat : public GatewayScript {
   uint64_t sent = 0;
 };
 
-TEST_F(FarBeat, HalvesAStreamsFlushesAndThePacketsOfItsReplies) {
+TEST_F(FarBeat, HalvesAStreamsFlushes) {
   PutHostsApart();
   WarmUp();
   const uint64_t flushes = world.counter("write.flushes");
-  const uint64_t packets = world.counter("resp.link.reply_packets");
   uint64_t most_unanswered = 0;
   Stream(400ms, [&] { most_unanswered = std::max(most_unanswered, sent - app.replies_waiting()); });
   const uint64_t beats = 8 * (400ms / kFarBeat);
   EXPECT_LE(world.counter("write.flushes") - flushes, beats + beats / 10);
-  EXPECT_LE(world.counter("resp.link.reply_packets") - packets, 2 * beats);
   EXPECT_LT(most_unanswered / kWritesInStep * 500us, 2 * kRoundTrip + 2 * kFarBeat + kFlushBeat);
 }
 

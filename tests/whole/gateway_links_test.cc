@@ -101,6 +101,26 @@ TEST_F(HeldReplies, NeverHoldUpAClientThatWaits) {
   EXPECT_EQ(Answer(Begin(resp::link::kWrites), 500us), 2U);
 }
 
+// Two more writes follow, which keep the far beat.
+class HeldFarReplies : public HeldReplies {
+ protected:
+  static constexpr uint8_t kFarWrite = resp::link::kWrites | resp::link::kCanWait | resp::link::kUnhurried;
+
+  const Place far = Begin(kFarWrite);
+  const Place later = Begin(kFarWrite);
+};
+
+TEST_F(HeldFarReplies, WaitForMostOfThatBeatAndTakeReadsAlong) {
+  EXPECT_EQ(Answer(far, 1ms), 0U);
+  EXPECT_EQ(Answer(Begin(resp::link::kCanWait), 4ms), 0U);
+  EXPECT_EQ(Answer(later, 1500us), 3U);
+}
+
+TEST_F(HeldFarReplies, DoNotHoldUpOtherWrites) {
+  EXPECT_EQ(Answer(far, 1ms), 0U);
+  EXPECT_EQ(Answer(third, 500us), 2U);
+}
+
 // A new node has taken the only shard, and the gateway knows that.
 class SlotTableSteps : public testing::Test {
  protected:

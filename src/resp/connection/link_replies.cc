@@ -27,7 +27,6 @@ void LinkReplies::Flush() {
   for (Tally& tally : tallies_) tally.held = false;
   if (std::exchange(holding_, false)) hold_.Reset();
   if (frames_.empty()) return;
-  runtime_.Count("resp.link.reply_packets");
   stream_.Write(frames_.view());
   frames_.Clear();
   output_.Set(total_bytes_, stream_.queued_bytes());

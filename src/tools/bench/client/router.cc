@@ -106,7 +106,8 @@ void Router::Maintain(Instant now, Instant expiry, std::vector<Request*>& expire
     const Use use = place.second;
     const bool listed = listed_[use].contains(server.get());
     if (server->BreakSilent(now, options_.timeout) > kTroubleSilence) {
-      Doubt();
+      // A gateway's map does not change. To ask it anyway, each time on a new connection, would prolong the silence.
+      if (!options_.through_gateway) Doubt();
       if (!listed && server->Ping(now) > kPingPatience) server->BreakSilent(now, kTroubleSilence);
     }
     auto& queue = server->queue();
