@@ -84,13 +84,16 @@ check_started() {
 }
 
 stop_all() {
-  local folder signal
+  local folder signal pid
   for folder in "$data"/*/; do
     folder=$(basename "$folder")
     # After a crash, a gateway would refuse writes for a while.
     if [[ $folder == gateway ]]; then signal=TERM; else signal=KILL; fi
-    if is_running "$folder"; then kill -$signal "$(<"$data/$folder/pid")"; fi
-    while is_running "$folder"; do sleep 0.05; done
+    is_running "$folder" || continue
+    pid=$(<"$data/$folder/pid")
+    kill -$signal "$pid"
+    # Its first thread may end while another still holds the data folder.
+    while grep -qs '^State:\s*[^Z[:space:]]' "/proc/$pid"/task/*/status; do sleep 0.05; done
   done
 }
 

@@ -77,8 +77,11 @@ void Link::Pace(Urgency urgency, bool awaited) {
     ReadPromptly(kStreamLingers);
   } else if (awaited) {
     ReadPromptly(kPromptFor);
+  } else if (context_.keeps_far_beat()) {
+    // The node has gathered the replies, and they would wait as long again.
+    rounds_.Leave(*stream_);
   } else if (context_.streaming && awaited_ == 0 && context_.now >= prompt_until_) {
-    rounds_.Join(*stream_, context_.now, context_.beat());
+    rounds_.Join(*stream_, context_.now, kFlushBeat);
   }
 }
 

@@ -19,9 +19,9 @@ inline constexpr size_t kClientsOfACrowd = 256;
 inline constexpr Duration kStreamLingers = 32ms;
 
 // Across machines, each round of a thread with many links makes a thin packet on each, and one more from each owner to
-// each of its standbys. Their cost then delays a pipeline more than a longer wait does. So with this many links that
-// are in use and far, a stream keeps kFarBeat: in the rounds, in its owners' flushes and in their replies. On a near
-// link the wait would outweigh all else. See journal/far-links.md.
+// each of its standbys. Where packets are dear, that delays a pipeline as much as a longer wait. So with this many
+// links that are in use and far, a stream keeps kFarBeat: in the rounds, in its owners' flushes and in their replies.
+// On a near link the wait would outweigh all else. See journal/far-links.md.
 inline constexpr size_t kManyFarLinks = 8;
 inline constexpr Duration kFarRoundTrip = 1ms;
 
