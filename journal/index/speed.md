@@ -22,6 +22,7 @@ These are the [journal](../README.md)'s pages on the cost of requests, overload,
 | [Using the cores of a machine](../cores-of-a-machine.md) | decision | current |
 | [How many shards a new cluster gets](../default-shards.md) | decision | current |
 | [Disk and network: how to issue I/O, and what to compress](../disk-and-network.md) | decision | current |
+| [Beats for a cluster whose links are long](../far-links.md) | decision | current |
 | [What is left of a write's cost on owners and backups](../flat-writes.md) | decision | current |
 | [Why seven write nodes stop short of 2 million writes a second](../full-loops.md) | decision | current |
 | [What a light load costs](../light-load.md) | decision | current |

@@ -26,7 +26,9 @@ Begin a new patch with a line such as `Base: 016d6a7b. Result: No gain.`, and na
 | [every-offer-lacks-room](every-offer-lacks-room.patch) | aa29f936 | Forces a rare path. The checker found nothing. | [H14. A merge disk that debt had filled was never freed by deleting keys](../bugs/H14-deleting-never-frees-a-full-merge-disk.md) |
 | [expand-on-read-workers](expand-on-read-workers.patch) | 628afe93 | No gain that could be measured. | [Restarting in debt](../restart-in-debt.md) |
 | [failover-trace](failover-trace.patch) | cb4e8b2e | A trace of each step of a failover, for measuring only. | [One plan and one budget for moves](../one-plan.md) |
+| [far-beat-by-file](far-beat-by-file.patch) | 42d7f6a0 | Switches and timers for a trial. | [Beats for a cluster whose links are long](../far-links.md) |
 | [final-check](final-check.patch) | efb2651 | The programs of that check. | [The last check of 0.1.0's promises](../final-check.md) |
+| [five-beats-by-file](five-beats-by-file.patch) | cdc41916 | Switches and timers for a trial. Racing stays on once it has been set. | [Beats for a cluster whose links are long](../far-links.md) |
 | [huge-pages-ahead](huge-pages-ahead.patch) | 42c29f1a | No gain on an idle machine. | [Page faults in the event loop](../page-faults.md) |
 | [index-at-the-commit](index-at-the-commit.patch) | 6fa6f339 | No gain on owners, and a loss on backups. | [Staged writes](../staged-writes.md) |
 | [index-only-backups](index-only-backups.patch) | 20382c5 | Built and measured. Not kept. | [What a backup does with the log](../backup-top.md) |
