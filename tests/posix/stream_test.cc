@@ -42,8 +42,12 @@ INSTANTIATE_TEST_SUITE_P(Tls, Streams, testing::Bool());
 
 TEST_P(Streams, ComeFromTheSourceHost) { EXPECT_EQ(accepted_->remote().host, "127.0.0.2"); }
 
-TEST_P(Streams, KnowTheirLeastRoundTrip) {
-  EXPECT_THAT(client_.stream->least_round_trip(), testing::AllOf(testing::Gt(0ms), testing::Lt(1s)));
+TEST_P(Streams, KnowTheirLeastRoundTripOnceTheyAreOpen) {
+  Handler handler;
+  accepted_->SetHandler(&handler);
+  EXPECT_TRUE(Until([&] { return client_.stream->least_round_trip() > 0ms; }));
+  EXPECT_LT(client_.stream->least_round_trip(), 1s);
+  accepted_.reset();
 }
 
 TEST_P(Streams, ThatAreReadAtBeatsGetAllTheirInputInFewPiecesAndThenTheirEnd) {
