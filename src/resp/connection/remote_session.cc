@@ -24,7 +24,7 @@ void SetReadMode(const Header& header, ReadMode& mode) {
   local ? void(local_since.emplace()) : local_since.reset();
   through_owner = false;
   at_least = local ? header.mark : 0;
-  unhurried = (header.flags & kUnhurried) != 0;
+  unhurried = (header.flags & (kUnhurried | kWrites)) == kUnhurried;
 }
 
 // As ForEachCommand. Nearly every body is one short command.
@@ -161,6 +161,7 @@ void RemoteSession::Start(const Header& header, const std::optional<std::string_
   if (client_.permit != sender_.permit()) client_.permit = sender_.permit();
   client_.protocol = (header.flags & kResp3) != 0 ? Protocol::kResp3 : Protocol::kResp2;
   SetReadMode(header, client_.read_mode);
+  if (writes) pipeline_.set_at_far_beat((header.flags & kUnhurried) != 0);
   pipeline_.set_reply_room(size_t{1} << header.room);
   pipeline_.set_write_id({sender_.name(), header.number});
 
