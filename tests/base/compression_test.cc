@@ -92,8 +92,9 @@ TEST(Compressor, TakesInputsThatAreTooLongToSkim) {
   Compressor compressor;
   for (size_t input = 0; input < 200; ++input) {
     const std::string piece = Noise(random, 64);
-    CheckedSize(piece + std::string(input % 2 == 0 ? kMostSkimmedBytes : 1000, 'z') + piece + Noise(random, 200),
-                [&](std::string_view raw, char* out) { return compressor.Compress(raw, out); });
+    std::string text = piece;
+    text.append(input % 2 == 0 ? kMostSkimmedBytes : 1000, 'z').append(piece).append(Noise(random, 200));
+    CheckedSize(text, [&](std::string_view raw, char* out) { return compressor.Compress(raw, out); });
   }
 }
 
