@@ -172,8 +172,7 @@ uint64_t RoomWatch::KeptByWriteNode() const {
 bool RoomWatch::FullWithout(uint64_t bytes) const {
   const DiskSpace space{space_.total_bytes, space_.free_bytes - std::min(space_.free_bytes, bytes)};
   if (role_.holder() == nullptr) return space.free_bytes <= KeptByWriteNode();
-  const deep::Holdings held = Held();
-  return held.bytes >= deep::RoomForFiles(space, node_.settings, held);
+  return deep::RoomLeft(space, node_.settings, Held()) == 0;
 }
 
 bool RoomWatch::LogFullWithout(uint64_t bytes) const {

@@ -74,6 +74,19 @@ TEST(MergePolicy, AFullMergeWaitsForItsNodeUnlessTheShardIsIdleOrFarOut) {
   EXPECT_FALSE(PlanMerges(ShapeOf({RunOf(80 * kMiB), RunOf(80 * kMiB), old})).at(0).can_wait);
 }
 
+TEST(MergePolicy, OnTightDisksAFullMergeComesSoonerButKeepsToItsTurnUntilOneIsFull) {
+  const std::vector runs{RunOf(15 * kMiB), RunOf(100 * kMiB)};
+  ShardShape shape = ShapeOf(runs);
+  EXPECT_TRUE(PlanMerges(shape).empty());
+  shape.cramped = true;
+  shape.spare_bytes = 10 * kMiB;
+  EXPECT_TRUE(PlanMerges(shape).at(0).can_wait);
+  EXPECT_FALSE(HasRoom(BulkOf(shape), shape.spare_bytes));
+  EXPECT_TRUE(HasRoom(BulkOf(shape), 2 * shape.spare_bytes));
+  shape.spare_bytes = 0;
+  EXPECT_FALSE(PlanMerges(shape).at(0).can_wait);
+}
+
 TEST(MergePolicy, ANodeHasRoomAgainOnceEnoughMergesHaveBegun) {
   const std::vector runs{RunOf(60 * kMiB), RunOf(100 * kMiB)};
   const auto node_with = [&](int merging) {
@@ -363,9 +376,10 @@ TEST(MergePace, FollowsHandOffsAndHasNoLimitByTheTimeTheyAreHeldBack) {
   EXPECT_GT(MergePace(bulk(8, 6), 0), 0U);
   EXPECT_GT(MergePace(bulk(35, 6), kHandedOver), 3 * calm);
   EXPECT_GT(MergePace(bulk(8, 14), kHandedOver), 3 * calm);
-  Bulk cramped = bulk(8, 6);
-  cramped.cramped = 1;
-  EXPECT_EQ(MergePace(cramped, 0), std::nullopt);
+  EXPECT_EQ(MergePace(bulk(8, 6), kHandedOver, 8 * kGiB), calm);
+  EXPECT_GT(MergePace(bulk(8, 6), kHandedOver, 5 * kGiB).value(), 3 * calm);
+  EXPECT_EQ(MergePace(bulk(8, 6), 0, kGiB), std::nullopt);
+  EXPECT_EQ(MergePace(bulk(0, 6), 0, 0), std::nullopt);
   for (const Bulk& strained : {bulk(51, 6), bulk(8, 19)}) {
     EXPECT_GT(Strain(strained, 0), 0);
     EXPECT_EQ(MergePace(strained, 0), std::nullopt);

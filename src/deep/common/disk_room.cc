@@ -21,11 +21,19 @@ uint64_t Less(uint64_t bytes, uint64_t taken) { return bytes - std::min(bytes, t
 // For the values that merges move.
 uint64_t RoomForSlices(const DiskSpace& space) { return std::min(space.total_bytes / 16, kGiB); }
 
+uint64_t Usable(const DiskSpace& space, const Holdings& held) {
+  return Less(held.bytes + held.reserve_bytes + space.free_bytes, std::min(space.total_bytes / 8, 2 * kGiB));
+}
+
 }  // namespace
 
+uint64_t RoomLeft(const DiskSpace& space, const Settings& settings, const Holdings& held) {
+  return std::min(Less(RoomForFiles(space, settings, held), held.bytes - held.passing_bytes),
+                  Less(Usable(space, held), held.bytes));
+}
+
 uint64_t RoomForFiles(const DiskSpace& space, const Settings& settings, const Holdings& held) {
-  const uint64_t usable =
-      Less(held.bytes + held.reserve_bytes + space.free_bytes, std::min(space.total_bytes / 8, 2 * kGiB));
+  const uint64_t usable = Usable(space, held);
   // A deletion frees nothing until the writes before it have been handed over, and its shard has been merged.
   const uint64_t to_drain = 2 * settings.debt_limit_bytes + 2 * held.bytes / std::max(held.shards, 1U);
   const uint64_t at_least = held.working_bytes == 0 ? 0 : held.working_bytes + std::min(usable / 16, kGiB);
@@ -121,6 +129,7 @@ void DiskRoom::Measure() {
         measured_ = *found.space;
         measured_log_bytes_ = log_bytes_;
         holdings_ = count_holdings_();
+        holdings_.passing_bytes = Less(found.held_bytes, holdings_.bytes);
         holdings_.bytes = found.held_bytes;
         holdings_.reserve_bytes = found.reserve_bytes;
         for (const auto& [key, waiter] : waiters_) {
@@ -186,10 +195,12 @@ void DiskRoom::MakeRoom(uint64_t bytes) {
 }
 
 uint64_t DiskRoom::spare_bytes() const {
-  const uint64_t taken = std::accumulate(booked_.begin(), booked_.end(), store_->total_bytes());
+  const uint64_t booked = std::accumulate(booked_.begin(), booked_.end(), uint64_t{0});
+  const uint64_t taken =
+      Less(store_->total_bytes(), holdings_.bytes) + booked - booked_[static_cast<size_t>(Use::kMerged)];
   const DiskSpace beside_log{measured_.total_bytes, Less(measured_.free_bytes + measured_log_bytes_, log_bytes_)};
   return std::min(FreeFor(Use::kMerged) + holdings_.reserve_bytes,
-                  Less(RoomForFiles(beside_log, settings_, holdings_), taken));
+                  Less(RoomLeft(beside_log, settings_, holdings_), taken));
 }
 
 bool DiskRoom::starved() const {

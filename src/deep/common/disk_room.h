@@ -17,10 +17,15 @@ struct Holdings {
   uint32_t shards = 0;
   uint64_t working_bytes = 0;  // What may have to be written in one piece before anything is freed.
   uint64_t reserve_bytes = 0;  // Held for merges, and so as good as free.
+  uint64_t passing_bytes = 0;  // The part of `bytes` that merges have for the moment: outputs, and replaced inputs.
 };
 
 // The most deep files that a merge node or a backup should hold, those that it has included. Zero if it may hold none.
 uint64_t RoomForFiles(const DiskSpace& space, const Settings& settings, const Holdings& held);
+
+// What it may still take before its disk counts as full. The room above that line is kept for merges, so their passing
+// files don't count as far as they fit there.
+uint64_t RoomLeft(const DiskSpace& space, const Settings& settings, const Holdings& held);
 
 // What the merge of a shard's runs with `offer` will ask of a disk.
 MergeNeed NeedOf(const Manifest& manifest, const RunInfo& offer);
@@ -38,7 +43,8 @@ class DiskRoom {
     kMissing,    // Files of the committed manifest. These make way for the others.
   };
 
-  // `holdings` is asked at each measurement. `on_turn` runs when a shard should book again. Blocks.
+  // `holdings` is asked at each measurement, and counts in `bytes` only the files that last. `on_turn` runs when a
+  // shard should book again. Blocks.
   DiskRoom(Runtime& runtime, const Settings& settings, std::shared_ptr<FileStore> store, Function<Holdings()> holdings,
            Callback<ShardId> on_turn);
 

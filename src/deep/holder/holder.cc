@@ -191,6 +191,7 @@ class Holder::Impl {
     deep::Holdings held;
     mirrors_.ForEach([&held](ShardId, deep::Mirror& mirror) {
       held.shards += mirror.kept() ? 1 : 0;
+      held.bytes += mirror.lasting_bytes();
       if (const Manifest* manifest = mirror.manifest())
         held.working_bytes = std::max(held.working_bytes, deep::TableBytesOf(*manifest));
     });

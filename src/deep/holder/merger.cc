@@ -153,9 +153,12 @@ bool Merger::AnyHolderFull() const {
   });
 }
 
-bool Merger::Cramped() const {
-  return AnyHolderFull() || parts_.merges.bulk().garbage_bytes > proposer_.least_spare_bytes();
+// The other holders tell of theirs with each hand-off, and a merge may have to wait that long for its turn.
+uint64_t Merger::SpareBytes() const {
+  return AnyHolderFull() ? 0 : proposer_.least_spare_bytes(parts_.settings.hand_off_after);
 }
+
+bool Merger::Cramped() const { return AnyHolderFull() || parts_.merges.bulk().garbage_bytes > SpareBytes(); }
 
 // It spares the room that writes need. A disk that is full takes none anyway.
 uint64_t Merger::PurgeBytes() const {
@@ -210,6 +213,7 @@ void Merger::Replan() {
   shape.room_bytes = std::min(parts_.room.free_bytes(), proposer_.second_room_bytes());
   if (parts_.runtime.Chaos("deep.no_room_to_merge")) shape.room_bytes = 0;
   shape.cramped = Cramped();
+  shape.spare_bytes = SpareBytes();
   shape.local_wall = parts_.runtime.WallClock() / 1ms;
   shape.stagger = stagger_;
   shape.erasure = committed_.erasure;
@@ -237,7 +241,7 @@ void Merger::Replan() {
     plans_ = PlanMerges(shape);
     if (deletions_ && whole) deletions_->AddPlanTo(plans_, shape, trees_.newest()->runs);
   }
-  parts_.merges.Update(shard_, *this, bulk);
+  parts_.merges.Update(shard_, *this, bulk, shape.spare_bytes);
 }
 
 // Only saves work: the map may be stale, and the manifest owner is what fences a replaced merger.

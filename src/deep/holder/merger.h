@@ -32,6 +32,7 @@ class Merger final : private MergePool::Client {
   void AddWantsTo(std::map<FileId, Puller::Want>& wants) const;
   void AddFilesTo(std::vector<FileInfo>& files) const;
   uint64_t debt_bytes() const;
+  uint64_t hand_off_bytes() const { return offer_ && admitted_ ? offer_->LiveBytes() : 0; }
   uint64_t sample_bytes() const { return garbage_estimator_.memory_bytes(); }
   bool holding_back() const;
   // Whether garbage must go now, before it makes a disk full.
@@ -54,6 +55,7 @@ class Merger final : private MergePool::Client {
   void AdvanceHandOff();
   void DropOffer();
   void SetDeletions(const std::optional<RunInfo>& deletions);
+  uint64_t SpareBytes() const;
   uint64_t PurgeBytes() const;
   bool PurgeRested() const;
   bool Spaced() const;

@@ -67,6 +67,7 @@ void Mirror::Restore(std::optional<SavedManifest> saved) {
   if (!saved) return;
   highest_epoch_ = manifest_epoch_ = saved->epoch;
   manifest_ = std::move(saved->manifest);
+  manifest_bytes_ = BytesOf(manifest_);
   has_manifest_ = true;
   trees_.Restore(NextMissing().empty() ? manifest_ : saved->whole.value_or(manifest_), parts_.runtime.Now());
   if (trees_.whole_version()) ForgetUnlisted();
@@ -77,6 +78,17 @@ void Mirror::Restore(std::optional<SavedManifest> saved) {
 std::optional<LogIndex> Mirror::covered() const {
   if (trees_.newest() == nullptr) return std::nullopt;
   return trees_.newest()->mark.covered;
+}
+
+uint64_t Mirror::lasting_bytes() const {
+  if (!has_manifest_) return 0;
+  uint64_t bytes = manifest_bytes_;
+  // One that has been whole lacks a merge's output, and has the inputs in its place.
+  if (!caught_up_) bytes -= std::min(bytes, missing_files_.bytes());
+  if (refuses_hand_off_) return bytes;
+  if (merger_) return bytes + merger_->hand_off_bytes();
+  for (const FileInfo& file : staging_.files()) bytes += staging_.InHandOff(file.id) ? file.bytes : 0;
+  return bytes;
 }
 
 void Mirror::OnPublish(Publish publish) {
@@ -156,6 +168,7 @@ void Mirror::NoteSalvage(const Descent& descent, LogIndex kept_log, uint64_t sta
 void Mirror::SetManifest(Manifest manifest) {
   NoteSalvage(manifest.descent(), manifest.kept_log, manifest.Stamp());
   manifest_ = std::move(manifest);
+  manifest_bytes_ = BytesOf(manifest_);
   orphan_files_.Forget(manifest_);
   audit_.OnManifest(*duties_, manifest_);
   has_manifest_ = true;

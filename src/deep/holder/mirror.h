@@ -45,6 +45,8 @@ class Mirror {
   const Manifest* manifest() const { return has_manifest_ ? &manifest_ : nullptr; }
   std::optional<LogIndex> covered() const;
   uint64_t missing_bytes() const { return duties_ ? missing_files_.bytes() : 0; }
+  // Of the manifest's files that are here, and of a hand-off that is to join them.
+  uint64_t lasting_bytes() const;
   bool verified() const { return duties_ && !audit_.pending() && trees_.sound(); }
   bool stuck() const { return !duties_ || stuck_; }
   bool refuses_missing() const { return refuses_missing_; }
@@ -87,6 +89,7 @@ class Mirror {
   Instant epoch_began_at_;
   bool has_manifest_ = false;
   Manifest manifest_;
+  uint64_t manifest_bytes_ = 0;  // Of its files.
   uint32_t whole_holders_ = 0;
 
   Trees trees_;

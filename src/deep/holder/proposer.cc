@@ -118,10 +118,10 @@ uint64_t Proposer::second_room_bytes() const {
   return most.value_or(UINT64_MAX);
 }
 
-uint64_t Proposer::least_spare_bytes() const {
+uint64_t Proposer::least_spare_bytes(Duration told_within) const {
   uint64_t least = parts_.room.spare_bytes();
   for (const Target& target : targets_) {
-    if (target.room && parts_.runtime.Now() - target.room_told_at <= kRoomStaleAfter)
+    if (target.room && parts_.runtime.Now() - target.room_told_at <= std::max(told_within, kRoomStaleAfter))
       least = std::min(least, target.room->spare_bytes);
   }
   return least;

@@ -38,7 +38,7 @@ class Proposer {
   // The most room that a holder for the second copy has lately told of, or no limit if none has.
   uint64_t second_room_bytes() const;
   // The least that any holder, this one included, is known to have to spare.
-  uint64_t least_spare_bytes() const;
+  uint64_t least_spare_bytes(Duration told_within = {}) const;
   // Whether no holder that is heard has room for the second copy of the merges' output.
   bool merges_refused() const;
   bool HasInput(FileId table) const;

@@ -43,6 +43,7 @@ constexpr UnixMs kExpiresSoonMs = 45'000;
 constexpr double kMergedPerHandedOver = 3;
 constexpr double kLeastPace = 16.0 * kMiB;
 constexpr double kDoublingsUntilStrain = 5;
+constexpr double kNoPaceFromFilled = 0.8;
 
 // What the samples promise a merge will write may be this much too little.
 constexpr double kForecastMargin = 1.1;
@@ -270,13 +271,15 @@ Outcome OutcomeOf(const ShardShape& shape) {
   return outcome;
 }
 
+bool Quiet(const ShardShape& shape) { return shape.idle >= shape.settle_after * 2 / 3; }
+
 // Expiry makes garbage with no hand-off, so nothing else may ever bring on the merge that drops it.
 bool WorthDroppingExpired(const ShardShape& shape, const Outcome& outcome) {
   const double per_table_byte = Ratio(outcome.expired_bytes, outcome.table_bytes);
   if (outcome.expired_bytes >= kLeastGarbageBytes && per_table_byte >= kExpiredPerTableByte * shape.stagger)
     return true;
   if (Ratio(outcome.expired_bytes, outcome.kept_bytes) < kMaxIdleGarbage) return false;
-  if (shape.cramped || shape.idle >= shape.settle_after * 2 / 3) return true;
+  if (shape.cramped || Quiet(shape)) return true;
   // The shard may be busy. If its keys expire all the time, a merge for each tenth would write each byte ten times.
   uint64_t soon = 0;
   for (const RunInfo& run : shape.runs) soon += run.ExpiredBytes(shape.time.wall + shape.settle_after / 1ms);
@@ -326,12 +329,16 @@ std::optional<MergePlan> PlanFullMerge(const ShardShape& shape) {
   const Outcome outcome = OutcomeOf(shape);
   const double garbage = Ratio(outcome.hidden_bytes + outcome.dead_bytes, outcome.kept_bytes);
   const bool settle = WorthSettling(shape, garbage) || WorthDroppingExpired(shape, outcome);
+  // Disks that are only tight make a merge worth it sooner, but it keeps to its turn.
+  const bool in_turn = shape.cramped && shape.spare_bytes > 0 && !Quiet(shape);
   // The stagger only brings this forward, since it also bounds the space of a shard that is alone on its node.
-  if (outcome.hidden_bytes >= kLeastGarbageBytes && Ratio(outcome.hidden_bytes, outcome.kept_bytes) >= kLeastHidden &&
-      Ratio(outcome.hidden_bytes, outcome.table_bytes) >= kHiddenPerTableByte * std::min(shape.stagger, 1.0)) {
+  const bool due =
+      outcome.hidden_bytes >= kLeastGarbageBytes && Ratio(outcome.hidden_bytes, outcome.kept_bytes) >= kLeastHidden &&
+      Ratio(outcome.hidden_bytes, outcome.table_bytes) >= kHiddenPerTableByte * std::min(shape.stagger, 1.0);
+  if (due || (settle && in_turn)) {
     // Bounded, because a young shard has a huge ratio and little to lose. A plain cap would make ties, and starve some.
     MergePlan plan = Plan(shape, 0, shape.runs.size(), 2 * garbage / (1 + garbage));
-    plan.can_wait = !settle && garbage < kMaxGarbage;
+    plan.can_wait = (!settle || in_turn) && garbage < kMaxGarbage;
     return plan;
   }
   if (settle) return Plan(shape, 0, shape.runs.size(), 0);
@@ -444,7 +451,6 @@ Bulk& Bulk::operator+=(const Bulk& other) {
   settled_bytes += other.settled_bytes;
   garbage_bytes += other.garbage_bytes;
   claimed_bytes += other.claimed_bytes;
-  cramped += other.cramped;
   excused_bytes += other.excused_bytes;
   return *this;
 }
@@ -455,7 +461,6 @@ Bulk& Bulk::operator-=(const Bulk& other) {
   settled_bytes -= other.settled_bytes;
   garbage_bytes -= other.garbage_bytes;
   claimed_bytes -= other.claimed_bytes;
-  cramped -= other.cramped;
   excused_bytes -= other.excused_bytes;
   return *this;
 }
@@ -469,21 +474,25 @@ Bulk BulkOf(const ShardShape& shape) {
   const Outcome outcome = OutcomeOf(shape);
   Bulk bulk{1, shape.runs.size(), outcome.kept_bytes, outcome.hidden_bytes + outcome.dead_bytes};
   if (!shape.free.back()) bulk.claimed_bytes = bulk.garbage_bytes;
-  bulk.cramped = shape.cramped ? 1 : 0;
   bulk.excused_bytes =
       static_cast<uint64_t>((shape.steady_garbage - kSteadyGarbage) * static_cast<double>(bulk.settled_bytes));
   return bulk;
 }
 
-bool HasRoom(const Bulk& bulk) {
-  return Ratio(Unexcused(bulk, bulk.garbage_bytes - bulk.claimed_bytes), bulk.settled_bytes) <= kSteadyGarbage;
+bool HasRoom(const Bulk& bulk, uint64_t spare_bytes) {
+  const uint64_t unclaimed = bulk.garbage_bytes - bulk.claimed_bytes;
+  return unclaimed <= spare_bytes && Ratio(Unexcused(bulk, unclaimed), bulk.settled_bytes) <= kSteadyGarbage;
 }
 
-std::optional<uint64_t> MergePace(const Bulk& bulk, double hand_off_bytes_per_second) {
+std::optional<uint64_t> MergePace(const Bulk& bulk, double hand_off_bytes_per_second, uint64_t spare_bytes) {
   const double garbage = Ratio(Unexcused(bulk, bulk.garbage_bytes), bulk.settled_bytes);
-  const double urgency = std::max((garbage - kSteadyGarbage) / (kStrainFromGarbage - kSteadyGarbage),
-                                  2 * Ratio(bulk.runs, bulk.shards) / kCrowdedRuns - 1);
-  if (urgency >= 1 || bulk.cramped > 0) return std::nullopt;
+  // The share of the room beside the live data that garbage has taken. Merges hold it at one half.
+  const double filled =
+      bulk.garbage_bytes > spare_bytes ? Ratio(bulk.garbage_bytes, bulk.garbage_bytes + spare_bytes) : 0;
+  const double urgency =
+      std::max({(garbage - kSteadyGarbage) / (kStrainFromGarbage - kSteadyGarbage),
+                2 * Ratio(bulk.runs, bulk.shards) / kCrowdedRuns - 1, (filled - 0.5) / (kNoPaceFromFilled - 0.5)});
+  if (urgency >= 1 || spare_bytes == 0) return std::nullopt;
   return static_cast<uint64_t>(std::max(kLeastPace, kMergedPerHandedOver * hand_off_bytes_per_second) *
                                std::exp2(kDoublingsUntilStrain * std::max(urgency, 0.0)));
 }

@@ -22,14 +22,15 @@ inline constexpr size_t kStopAtRuns = 40;
 inline constexpr double kSteadyGarbage = 0.25;
 
 struct ShardShape {
-  std::span<const RunInfo> runs;     // All of the manifest's, newest first.
-  std::vector<bool> free;            // For each: its files are here, and no other merge has it.
-  std::vector<double> shadowed;      // For each: the share of its LiveBytes whose keys are in newer runs too.
-  Duration idle{0};                  // Since the last hand-off.
-  Duration settle_after{0};          // The idle time after which less garbage is worth a merge.
-  ShardTime time;                    // The manifest's.
-  uint64_t room_bytes = UINT64_MAX;  // What a merge's output can count on, here and on a second holder.
-  bool cramped = false;              // A holder's disk is full.
+  std::span<const RunInfo> runs;      // All of the manifest's, newest first.
+  std::vector<bool> free;             // For each: its files are here, and no other merge has it.
+  std::vector<double> shadowed;       // For each: the share of its LiveBytes whose keys are in newer runs too.
+  Duration idle{0};                   // Since the last hand-off.
+  Duration settle_after{0};           // The idle time after which less garbage is worth a merge.
+  ShardTime time;                     // The manifest's.
+  uint64_t room_bytes = UINT64_MAX;   // What a merge's output can count on, here and on a second holder.
+  uint64_t spare_bytes = UINT64_MAX;  // What the tightest of its holders can take before it is full.
+  bool cramped = false;               // That is nothing, or less than the node's garbage.
   double steady_garbage = kSteadyGarbage;
   // The idle time after which expired data may be dropped, however seldom the shard's turn to hand over comes.
   Duration drop_expired_after = Duration::max();
@@ -64,7 +65,6 @@ struct Bulk {
   uint64_t settled_bytes = 0;  // What merges would keep.
   uint64_t garbage_bytes = 0;  // What they would free.
   uint64_t claimed_bytes = 0;  // The part of that whose merges have begun.
-  size_t cramped = 0;          // Shards that have a holder whose disk is full.
   uint64_t excused_bytes = 0;  // Garbage that is allowed beyond kSteadyGarbage.
 
   Bulk& operator+=(const Bulk& other);
@@ -84,13 +84,16 @@ Bulk BulkOf(const ShardShape& shape);
 double Strain(const Bulk& bulk, uint64_t least_bytes);
 
 // Whether the node's garbage is within its bound. As the bound is on the sum, shards that fill together are merged in
-// turn and not in waves, and each one only when it has about twice the mean garbage.
-bool HasRoom(const Bulk& bulk);
+// turn and not in waves, and each one only when it has about twice the mean garbage. A holder's `spare_bytes` bound it
+// too, so tight disks only make the turns come sooner.
+bool HasRoom(const Bulk& bulk, uint64_t spare_bytes = UINT64_MAX);
 
 // Shards that are written alike want their merges at the same time, and at full speed that wave would take the
 // processors, links and disks that logs and reads need. So merges read files at a rate that follows that of hand-offs,
-// and faster as garbage or runs pile up. There is no limit once the node is strained, or a holder's disk is full.
-std::optional<uint64_t> MergePace(const Bulk& bulk, double hand_off_bytes_per_second);
+// and faster as garbage or runs pile up, or as garbage outgrows the least `spare_bytes` of its holders. There is no
+// limit once the node is strained, or a holder's disk is nearly full.
+std::optional<uint64_t> MergePace(const Bulk& bulk, double hand_off_bytes_per_second,
+                                  uint64_t spare_bytes = UINT64_MAX);
 
 // The merges worth doing now, best first. They are alternatives: starting one changes the others.
 std::vector<MergePlan> PlanMerges(const ShardShape& shape);

@@ -1,6 +1,7 @@
 #include "deep/merge/merge_pool.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "runtime/reserve.h"
 
@@ -11,6 +12,7 @@ constexpr uint64_t kStepBytes = 4 * kMiB;
 constexpr uint64_t kLeastStepBytes = 4 * kKiB;
 constexpr uint64_t kExpansion = 2;  // Roughly, of a table's blocks.
 constexpr uint64_t kPacedStepsPerSecond = 20;
+constexpr Duration kPacedFor = 500ms;
 constexpr Duration kBusyWindow = 3s;
 
 // Steps count expanded bytes, which outlast the estimate. So it only says whether the first step is a short one.
@@ -37,6 +39,7 @@ void MergePool::Add(std::shared_ptr<Job> job) {
 
 void MergePool::Tick(double hand_off_bytes_per_second) {
   hand_off_bytes_per_second_ = hand_off_bytes_per_second;
+  least_spare_ = spares_.empty() ? UINT64_MAX : std::ranges::min(spares_ | std::views::values);
   ChangeSteps(0);
   const double elapsed = Seconds(steps_changed_ - sampled_);
   if (elapsed <= 0) return;
@@ -52,7 +55,8 @@ bool MergePool::Writing(ShardId shard) const {
   return std::ranges::any_of(jobs_, [shard](const auto& job) { return job->shard == shard; });
 }
 
-void MergePool::Update(ShardId shard, Client& client, const Bulk& bulk) {
+void MergePool::Update(ShardId shard, Client& client, const Bulk& bulk, uint64_t spare_bytes) {
+  spares_[shard] = spare_bytes;
   bulk_ -= std::exchange(bulks_[shard], bulk);
   bulk_ += bulk;
   if (client.plans().empty()) {
@@ -65,6 +69,7 @@ void MergePool::Update(ShardId shard, Client& client, const Bulk& bulk) {
 
 void MergePool::Withdraw(ShardId shard) {
   bulk_ -= std::exchange(bulks_[shard], {});
+  spares_.erase(shard);
   clients_.erase(shard);
 }
 
@@ -72,7 +77,7 @@ uint64_t MergePool::Rate() const {
   const uint64_t cap = settings_.merge_bytes_per_second;
   // The pace spreads merges out in time. A purge has an operator waiting, and goes by the spare disk.
   if (std::ranges::any_of(jobs_, [](const auto& job) { return job->purges; })) return cap;
-  const uint64_t pace = kExpansion * MergePace(bulk_, hand_off_bytes_per_second_).value_or(0);
+  const uint64_t pace = kExpansion * MergePace(bulk_, hand_off_bytes_per_second_, least_spare_).value_or(0);
   return cap == 0 || pace == 0 ? std::max(cap, pace) : std::min(cap, pace);
 }
 
@@ -82,6 +87,7 @@ void MergePool::Schedule() {
     const Instant now = runtime_.Now();
     const uint64_t rate = Rate();
     if (const Duration wait = limiter_.Backlog(now); rate != 0 && wait > 0ns) {
+      paced_until_ = now + wait + kPacedFor;
       resting_.Reset();
       runtime_.After(wait, resting_.Bind([this] { schedule_.Request(); }));
       return;
@@ -99,15 +105,17 @@ void MergePool::Schedule() {
 bool MergePool::StartMostUrgent() {
   const auto with_oldest =
       static_cast<size_t>(std::ranges::count_if(jobs_, [](const auto& job) { return job->includes_oldest; }));
-  const bool has_room = HasRoom(bulk());
+  // At the pace, a second long merge would only hold the first one up, and both outputs would be on the disk meanwhile.
+  const bool pace_is_taken = with_oldest > 0 && runtime_.Now() < paced_until_;
   // Merges that might not all fit go one by one, or else each could be what makes the others fail.
   uint64_t disk_left = jobs_.empty() ? UINT64_MAX : room_.free_bytes();
   for (const auto& job : jobs_) disk_left -= std::min(disk_left, job->bytes_left);
   Client* chosen = nullptr;
   const MergePlan* best = nullptr;
   for (const auto& [shard, client] : clients_) {
+    const bool may_wait = pace_is_taken || HasRoom(bulk_, spares_.at(shard));
     const auto plan = std::ranges::find_if(client->plans(), [&](const MergePlan& candidate) {
-      if ((candidate.can_wait && has_room) || candidate.work_bytes > disk_left) return false;
+      if ((candidate.can_wait && may_wait) || candidate.work_bytes > disk_left) return false;
       return (candidate.includes_oldest ? with_oldest : jobs_.size() - with_oldest) < threads_;
     });
     if (plan == client->plans().end() || (best != nullptr && plan->urgency <= best->urgency)) continue;

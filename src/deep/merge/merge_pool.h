@@ -42,8 +42,9 @@ class MergePool {
   // `on_end` runs when a job of the shard has ended in any way, and left the files alone.
   MergePool(Runtime& runtime, const Settings& settings, DiskRoom& room, Callback<ShardId> on_end);
 
-  // The shard's plans are the client's, until Withdraw, and its part in bulk() is now `bulk`.
-  void Update(ShardId shard, Client& client, const Bulk& bulk);
+  // The shard's plans are the client's, until Withdraw, and its part in bulk() is now `bulk`. `spare_bytes` is as in
+  // ShardShape.
+  void Update(ShardId shard, Client& client, const Bulk& bulk, uint64_t spare_bytes);
   void Withdraw(ShardId shard);
   double NextStagger() { return StaggerOf(arrivals_++); }
   void Add(std::shared_ptr<Job> job);
@@ -75,6 +76,8 @@ class MergePool {
   Callback<ShardId> on_end_;
   std::map<ShardId, Client*> clients_;  // Those that have plans.
   std::map<ShardId, Bulk> bulks_;
+  std::map<ShardId, uint64_t> spares_;
+  uint64_t least_spare_ = UINT64_MAX;  // Of those, as of the last Tick.
   uint32_t arrivals_ = 0;
   Bulk bulk_;  // Their sum.
   std::vector<std::shared_ptr<Job>> jobs_;
@@ -82,6 +85,7 @@ class MergePool {
   size_t steps_ = 0;                        // Running.
   double hand_off_bytes_per_second_ = 0;
   RateLimiter limiter_;
+  Instant paced_until_;  // Steps have lately had to wait for it.
   Instant steps_changed_;
   Instant sampled_;
   Duration step_time_{0};  // Since `sampled_`, summed over threads.
