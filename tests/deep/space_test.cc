@@ -175,6 +175,19 @@ TEST(Lifetimes, AClusterThatAllowsMoreGarbageMovesLess) {
   EXPECT_LE(costs.rewrites, 1);
 }
 
+TEST(RoomLeft, LeavesOutPassingFilesAsFarAsTheyFitAboveTheLine) {
+  const auto left = [](uint64_t lasting, uint64_t passing) {
+    const uint64_t bytes = (lasting + passing) * kGiB;
+    return RoomLeft({.total_bytes = 22 * kGiB, .free_bytes = 22 * kGiB - bytes}, Settings(),
+                    {.bytes = bytes, .shards = 12, .passing_bytes = passing * kGiB});
+  };
+  EXPECT_EQ(left(12, 0), 4 * kGiB);
+  EXPECT_EQ(left(12, 4), 4 * kGiB);
+  EXPECT_EQ(left(12, 7), 1 * kGiB);
+  EXPECT_EQ(left(12, 8), 0);
+  EXPECT_EQ(left(16, 0), 0);
+}
+
 TEST_F(Space, TheInputsOfAMergeGoSoonUnlessAReadStillUsesThem) {
   const DeepReader reader = rig_.node("w1").manifest_owners->Reader(kShard);
   for (const bool reading : {false, true}) {

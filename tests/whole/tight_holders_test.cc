@@ -16,14 +16,14 @@ class TightHolders : public Script {
   static constexpr size_t kValueBytes = 8 * kKiB;
   static constexpr size_t kShardsThatFillADisk = 14;  // About 9 of them make it count as full.
 
-  static Shape ThreeZones() {
+  static Shape ThreeZones(uint64_t copy_bytes_per_second) {
     Shape shape{.shards = kShards, .writes = 3, .merges = 6, .backups = 12, .zones = 3};
     shape.settings.large_value_bytes = 2 * kValueBytes;
-    shape.settings.copy_bytes_per_second = 256 * kKiB;
+    shape.settings.copy_bytes_per_second = copy_bytes_per_second;
     shape.settings.hand_off_after = 3s;
     return shape;
   }
-  TightHolders() : Script(ThreeZones()) {}
+  explicit TightHolders(uint64_t copy_bytes_per_second = 256 * kKiB) : Script(ThreeZones(copy_bytes_per_second)) {}
 
   void WriteToEachShard(size_t key) {
     for (ShardId shard = 0; shard < kShards; ++shard)
@@ -155,7 +155,13 @@ TEST_F(TightHolders, ComeToRestAfterAZoneWasAwayForLong) {
   ExpectRest();
 }
 
-TEST_F(TightHolders, OneWhoseHandOffsFindNoRoomLosesItsShardsSoon) {
+// No shard that leaves gives room back within a minute.
+class TightHoldersOfLargeShards : public TightHolders {
+ protected:
+  TightHoldersOfLargeShards() : TightHolders(16 * kKiB) {}
+};
+
+TEST_F(TightHoldersOfLargeShards, OneWhoseHandOffsFindNoRoomLosesItsShardsSoon) {
   Load();
   sim::Drive& drive = cluster.host("merge-1").drive();
   for (size_t key = 0; key < kKeysPerShard / 2; ++key, world.RunFor(500ms)) {

@@ -194,14 +194,24 @@ void DiskRoom::MakeRoom(uint64_t bytes) {
   if (bytes > free / 2) needed_at_ = runtime_.Now();
 }
 
-uint64_t DiskRoom::spare_bytes() const {
+uint64_t DiskRoom::spare_bytes() const { return SpareWithout(0); }
+
+uint64_t DiskRoom::lasting_spare_bytes() const { return SpareWithout(holdings_.passing_bytes); }
+
+uint64_t DiskRoom::SpareWithout(uint64_t passing_bytes) const {
+  Holdings held = holdings_;
+  held.bytes -= passing_bytes;
+  held.passing_bytes -= passing_bytes;
+  const DiskSpace beside_log{measured_.total_bytes,
+                             Less(measured_.free_bytes + passing_bytes + measured_log_bytes_, log_bytes_)};
   const uint64_t booked = std::accumulate(booked_.begin(), booked_.end(), uint64_t{0});
-  const uint64_t taken =
+  const uint64_t coming =
       Less(store_->total_bytes(), holdings_.bytes) + booked - booked_[static_cast<size_t>(Use::kMerged)];
-  const DiskSpace beside_log{measured_.total_bytes, Less(measured_.free_bytes + measured_log_bytes_, log_bytes_)};
-  return std::min(FreeFor(Use::kMerged) + holdings_.reserve_bytes,
-                  Less(RoomLeft(beside_log, settings_, holdings_), taken));
+  return std::min(FreeFor(Use::kMerged) + held.reserve_bytes + passing_bytes,
+                  Less(RoomLeft(beside_log, settings_, held), coming));
 }
+
+uint64_t DiskRoom::room_for_passing() const { return Less(Usable(measured_, holdings_), store_->total_bytes()); }
 
 bool DiskRoom::starved() const {
   return bookings_.empty() && std::ranges::any_of(waiters_, [now = runtime_.Now()](const auto& entry) {

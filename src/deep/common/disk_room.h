@@ -69,6 +69,10 @@ class DiskRoom {
   uint64_t free_bytes() const;
   // The part of that which can be used before the disk counts as full.
   uint64_t spare_bytes() const;
+  // What it would be once the passing files have gone. Merges go by this, or else each would call for the next.
+  uint64_t lasting_spare_bytes() const;
+  // What passing files may still take without making the disk count as full.
+  uint64_t room_for_passing() const;
   // Whether files have waited for room for a while, and none are on their way.
   bool starved() const;
   // Whether a hand-off has waited for room for longer than a merge's files take to go.
@@ -90,6 +94,7 @@ class DiskRoom {
   void Measure();
   std::optional<uint64_t> NextReserve();
   DiskSpace space() const;
+  uint64_t SpareWithout(uint64_t passing_bytes) const;
   uint64_t FreeFor(Use use) const;
   uint64_t& booked(Use use) { return booked_[static_cast<size_t>(use)]; }
 

@@ -163,7 +163,8 @@ bool Merger::Cramped() const { return AnyHolderFull() || parts_.merges.bulk().ga
 // It spares the room that writes need. A disk that is full takes none anyway.
 uint64_t Merger::PurgeBytes() const {
   const uint64_t free = std::min(parts_.room.free_bytes(), proposer_.second_room_bytes());
-  return (AnyHolderFull() ? free : proposer_.least_spare_bytes()) / kPurgeShareOfSpareRoom;
+  const uint64_t spare = std::min({free, parts_.room.spare_bytes(), proposer_.least_spare_bytes()});
+  return (AnyHolderFull() ? free : spare) / kPurgeShareOfSpareRoom;
 }
 
 // The room that the last step took has come back, or others have used it.

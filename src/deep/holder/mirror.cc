@@ -415,7 +415,7 @@ void Mirror::ReportStaged() {
     if (FindSound(*parts_.store, shard_, file)) staged.synced.push_back(file.id);
   }
   staged.refuses_merges = refuses_merges_;
-  staged.room = {parts_.room.free_bytes(), parts_.room.spare_bytes()};
+  staged.room = {parts_.room.free_bytes(), parts_.room.lasting_spare_bytes()};
   const bool changed = std::exchange(staged_reported_, staged.synced.size()) != staged.synced.size();
   if (std::exchange(staged_asked_, false) || changed) parts_.peers.Send(duties_->mergers.front().node, staged);
 }

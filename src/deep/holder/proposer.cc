@@ -119,7 +119,7 @@ uint64_t Proposer::second_room_bytes() const {
 }
 
 uint64_t Proposer::least_spare_bytes(Duration told_within) const {
-  uint64_t least = parts_.room.spare_bytes();
+  uint64_t least = parts_.room.lasting_spare_bytes();
   for (const Target& target : targets_) {
     if (target.room && parts_.runtime.Now() - target.room_told_at <= std::max(told_within, kRoomStaleAfter))
       least = std::min(least, target.room->spare_bytes);

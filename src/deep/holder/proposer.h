@@ -37,7 +37,7 @@ class Proposer {
   const RunInfo* hand_off() const;
   // The most room that a holder for the second copy has lately told of, or no limit if none has.
   uint64_t second_room_bytes() const;
-  // The least that any holder, this one included, is known to have to spare.
+  // The least that any holder, this one included, is known to have to spare, once its passing files have gone.
   uint64_t least_spare_bytes(Duration told_within = {}) const;
   // Whether no holder that is heard has room for the second copy of the merges' output.
   bool merges_refused() const;

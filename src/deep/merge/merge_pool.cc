@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "runtime/reserve.h"
+#include "store/steps.h"
 
 namespace tercet::deep {
 namespace {
@@ -110,12 +111,16 @@ bool MergePool::StartMostUrgent() {
   // Merges that might not all fit go one by one, or else each could be what makes the others fail.
   uint64_t disk_left = jobs_.empty() ? UINT64_MAX : room_.free_bytes();
   for (const auto& job : jobs_) disk_left -= std::min(disk_left, job->bytes_left);
+  // Nor does a merge that can wait make the disk count as full, while earlier ones are about to give room back.
+  uint64_t room_left = jobs_.empty() && runtime_.Now() >= inputs_stay_until_ ? UINT64_MAX : room_.room_for_passing();
+  for (const auto& job : jobs_) room_left -= std::min(room_left, job->bytes_left);
   Client* chosen = nullptr;
   const MergePlan* best = nullptr;
   for (const auto& [shard, client] : clients_) {
     const bool may_wait = pace_is_taken || HasRoom(bulk_, spares_.at(shard));
     const auto plan = std::ranges::find_if(client->plans(), [&](const MergePlan& candidate) {
-      if ((candidate.can_wait && may_wait) || candidate.work_bytes > disk_left) return false;
+      if (candidate.can_wait && (may_wait || candidate.work_bytes > room_left)) return false;
+      if (candidate.work_bytes > disk_left) return false;
       return (candidate.includes_oldest ? with_oldest : jobs_.size() - with_oldest) < threads_;
     });
     if (plan == client->plans().end() || (best != nullptr && plan->urgency <= best->urgency)) continue;
@@ -167,6 +172,7 @@ void MergePool::End(const std::shared_ptr<Job>& job) {
   runtime_.Offload(
       Pool::kMerge, [merge = std::move(job->merge)]() mutable { merge = nullptr; }, life_.Bind([this, job] {
         std::erase(jobs_, job);
+        if (job->includes_oldest) inputs_stay_until_ = runtime_.Now() + kTimeoutsPerScan * settings_.request_timeout;
         ChangeSteps(-1);
         on_end_(job->shard);
         schedule_.Request();

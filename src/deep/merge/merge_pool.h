@@ -85,7 +85,8 @@ class MergePool {
   size_t steps_ = 0;                        // Running.
   double hand_off_bytes_per_second_ = 0;
   RateLimiter limiter_;
-  Instant paced_until_;  // Steps have lately had to wait for it.
+  Instant inputs_stay_until_;  // Scans may keep those of the last long merge.
+  Instant paced_until_;        // Steps have lately had to wait for it.
   Instant steps_changed_;
   Instant sampled_;
   Duration step_time_{0};  // Since `sampled_`, summed over threads.
