@@ -76,8 +76,10 @@ void RoomWatch::Complete(NodeReport& report) {
   report.load.disk_free_bytes = fuller.free_bytes;
   report.load.disk_full = node_.disk.full;
   if (role_.holder() != nullptr && space_.total_bytes > 0) {
-    const bool jammed = node_.disk.full && role_.holder()->room().jammed();
-    report.deep.room_bytes = std::max<uint64_t>(jammed ? 0 : deep::RoomForFiles(space_, node_.settings, Held()), 1);
+    const deep::DiskRoom& room = role_.holder()->room();
+    const bool jammed = node_.disk.full && room.jammed();
+    report.deep.room_bytes =
+        std::max<uint64_t>(jammed ? 0 : deep::RoomForFiles(room.measured(), node_.settings, Held()), 1);
   }
   if (role_.holder() == nullptr || !node_.disk.full) return;
   const std::vector<ShardEntry>& shards = node_.map().shards;

@@ -194,20 +194,23 @@ void DiskRoom::MakeRoom(uint64_t bytes) {
   if (bytes > free / 2) needed_at_ = runtime_.Now();
 }
 
-uint64_t DiskRoom::spare_bytes() const { return SpareWithout(0); }
+uint64_t DiskRoom::spare_bytes() const {
+  return SpareBeside(holdings_, 0, Less(store_->total_bytes(), holdings_.bytes));
+}
 
-uint64_t DiskRoom::lasting_spare_bytes() const { return SpareWithout(holdings_.passing_bytes); }
+// What has been written since the measurement is mostly a merge's output too.
+uint64_t DiskRoom::lasting_spare_bytes() const {
+  Holdings lasting = holdings_;
+  lasting.bytes -= std::exchange(lasting.passing_bytes, 0);
+  return SpareBeside(lasting, holdings_.passing_bytes, 0);
+}
 
-uint64_t DiskRoom::SpareWithout(uint64_t passing_bytes) const {
-  Holdings held = holdings_;
-  held.bytes -= passing_bytes;
-  held.passing_bytes -= passing_bytes;
+uint64_t DiskRoom::SpareBeside(const Holdings& held, uint64_t freed, uint64_t written) const {
   const DiskSpace beside_log{measured_.total_bytes,
-                             Less(measured_.free_bytes + passing_bytes + measured_log_bytes_, log_bytes_)};
-  const uint64_t booked = std::accumulate(booked_.begin(), booked_.end(), uint64_t{0});
+                             Less(measured_.free_bytes + freed + measured_log_bytes_, log_bytes_)};
   const uint64_t coming =
-      Less(store_->total_bytes(), holdings_.bytes) + booked - booked_[static_cast<size_t>(Use::kMerged)];
-  return std::min(FreeFor(Use::kMerged) + held.reserve_bytes + passing_bytes,
+      std::accumulate(booked_.begin(), booked_.end(), written) - booked_[static_cast<size_t>(Use::kMerged)];
+  return std::min(FreeFor(Use::kMerged) + held.reserve_bytes + freed,
                   Less(RoomLeft(beside_log, settings_, held), coming));
 }
 

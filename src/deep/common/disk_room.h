@@ -79,7 +79,9 @@ class DiskRoom {
   bool jammed() const;
   // Whether no files that it needs wait for room, or are on their way.
   bool idle() const;
+  // These two are of one moment.
   const Holdings& holdings() const { return holdings_; }
+  const DiskSpace& measured() const { return measured_; }
 
  private:
   using Key = std::pair<ShardId, Use>;
@@ -94,7 +96,8 @@ class DiskRoom {
   void Measure();
   std::optional<uint64_t> NextReserve();
   DiskSpace space() const;
-  uint64_t SpareWithout(uint64_t passing_bytes) const;
+  // If it had only `held`, and so many bytes had been freed and written since the measurement.
+  uint64_t SpareBeside(const Holdings& held, uint64_t freed, uint64_t written) const;
   uint64_t FreeFor(Use use) const;
   uint64_t& booked(Use use) { return booked_[static_cast<size_t>(use)]; }
 
