@@ -99,6 +99,7 @@ void RoomWatch::Tick() {
 
 void RoomWatch::Measure() {
   measuring_ = true;
+  measuring_since_ = node_.runtime.Now();
   node_.runtime.Compute(
       Pool::kRead,
       [&disk = node_.runtime.disk(), &log_disk = node_.runtime.log_disk()] {
@@ -126,7 +127,8 @@ void RoomWatch::OnMeasured(const DiskSpace& space, const DiskSpace& log_space) {
   const uint64_t for_log = RoomForLog(log_space, segment);
   const uint64_t kept_from_files = RoomForLog(space, segment);
   const bool starved = role_.holder() != nullptr && role_.holder()->room().starved();
-  const bool full = StaysPastItsLine() || starved || wal.full();
+  const bool in_doubt = role_.holder() != nullptr && role_.holder()->room().ResizedSince(measuring_since_);
+  const bool full = (in_doubt ? node_.disk.full : StaysPastItsLine()) || starved || wal.full();
   if (std::exchange(node_.disk.full, full) != full) node_.control.ReportSoon();
   node_.disk.spent = log_space.free_bytes < for_log / 4 || space.free_bytes < kept_from_files / 4;
   node_.disk.free_bytes = space.free_bytes;

@@ -36,6 +36,7 @@ class RoomWatch {
   RoleService& role_;
   DiskSpace space_;
   DiskSpace log_space_;  // The same, unless the log has a disk of its own.
+  Instant measuring_since_;
   Instant measured_at_;
   Instant asked_at_ = Instant::min();  // For its room.
   Instant refusal_heard_at_ = Instant::min();

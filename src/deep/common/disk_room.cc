@@ -113,6 +113,8 @@ void DiskRoom::Tick() {
 
 void DiskRoom::Measure() {
   measure_at_ = Instant::max();
+  const std::optional<uint64_t> next = NextReserve();
+  if (next && *next != holdings_.reserve_bytes) resized_at_ = Instant::max();
   struct Found {
     uint64_t reserve_bytes;
     Result<DiskSpace> space;
@@ -120,11 +122,12 @@ void DiskRoom::Measure() {
   };
   runtime_.Compute(
       Pool::kRead,
-      [&disk = runtime_.disk(), store = store_, reserve = holdings_.reserve_bytes, next = NextReserve()] {
+      [&disk = runtime_.disk(), store = store_, reserve = holdings_.reserve_bytes, next] {
         return Found{next || reserve > 0 ? SizeMergeReserve(disk, next) : 0, disk.Space(), store->total_bytes()};
       },
       life_.Bind([this](const Found& found) {
         measure_at_ = runtime_.Now() + kMeasureEvery;
+        resized_at_ = std::min(resized_at_, runtime_.Now());
         if (!found.space) return;
         measured_ = *found.space;
         measured_log_bytes_ = log_bytes_;

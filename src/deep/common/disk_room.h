@@ -82,6 +82,8 @@ class DiskRoom {
   // These two are of one moment.
   const Holdings& holdings() const { return holdings_; }
   const DiskSpace& measured() const { return measured_; }
+  // Whether the reserve has been resized since then, or is being. Free space of that time doesn't go with holdings().
+  bool ResizedSince(Instant then) const { return resized_at_ >= then; }
 
  private:
   using Key = std::pair<ShardId, Use>;
@@ -109,6 +111,7 @@ class DiskRoom {
   Holdings holdings_;  // As of `measured_`.
   DiskSpace measured_;
   Instant measure_at_;
+  Instant resized_at_ = Instant::min();
   uint64_t log_bytes_ = 0;
   uint64_t measured_log_bytes_ = 0;
   bool needs_reserve_ = false;
