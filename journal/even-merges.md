@@ -78,4 +78,4 @@ tables was hidden. So the node went past its bound with nothing to do, and then 
 Raising it too was no smoother, and wrote 2% more.
 
 The factor follows the order in which shards came to the merge node, by multiples of the golden ratio. By the shard's number, a node with every 21st shard had nearly one factor for all, and the fleet had 21 merge nodes.
-A hash of the number gave 7 of 12 shards one width. None of this has run on a fleet yet.
+A hash of the number gave 7 of 12 shards one width. On the fleet the wave came all the same, for [another reason](merges-on-tight-disks.md).

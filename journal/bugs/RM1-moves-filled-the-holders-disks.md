@@ -106,4 +106,6 @@ The controller's tests, 496 simulated tests of disks, zones and drains, and the 
 **What it costs.** A full holder's hand-offs may wait 15 s longer for another node. If over a quarter of the holders really can't be dialled, as behind one zone's firewall, status does not name their addresses.
 Write nodes are blamed however many miss, since clients may really be unable to reach them, and an owner is cheap to move.
 
+The wave that began it has [a fix of its own](../merges-on-tight-disks.md).
+
 **What it leaves.** A dead or stalled merger is still replaced by a node with no room if there is no other, since hand-offs need one.

@@ -40,6 +40,7 @@ These are the [journal](../README.md)'s pages on memtables, runs, merges, copies
 | [A limit on memory below the defaults](../memory-limit.md) | decision | current |
 | [Where a node's memory went](../memory.md) | decision | current |
 | [The memtable: hashed and sorted at flush, or ordered](../memtable.md) | decision | current |
+| [Merges on tight disks](../merges-on-tight-disks.md) | decision | current |
 | [One figure for a node's memory](../one-memory-figure.md) | decision | current |
 | [Backups that outgrew their budgets](../pinned-memtables.md) | decision | current |
 | [Deleting a range](../range-deletion.md) | decision | current |

@@ -106,8 +106,8 @@ void ClusterModel::Leave(const Worker& worker) {
   standby_capacity_in_.erase(zone);
 }
 
-void ClusterModel::NoteShardBytes(uint64_t bytes) {
-  if (bytes <= shard_bytes_ + shard_bytes_ / 10 && bytes >= shard_bytes_ * 2 / 3) return;
+void ClusterModel::NoteShardBytes(uint64_t bytes, bool lasting) {
+  if (!lasting && bytes <= shard_bytes_ + shard_bytes_ / 10 && bytes >= shard_bytes_ * 2 / 3) return;
   const auto cramped = [this] {
     return std::ranges::any_of(std::array{Role::kMerge, Role::kBackup}, [this](Role role) {
       return std::ranges::any_of(Alive(role), [ample = AmpleRoom(role)](const Worker* node) {

@@ -114,8 +114,10 @@ class ClusterModel {
   bool SetCondition(const Condition& condition);
   void Forget(NodeId node);
   void Assign(ShardId shard, const Placement& placement);
-  // Takes the mean size of a shard's deep files. Merges make that swing, so only its peaks are followed closely.
-  void NoteShardBytes(uint64_t bytes);
+  // Takes the mean size of a shard's deep files. Merges make that swing, so only its peaks are followed closely,
+  // and a fall that is `lasting`.
+  void NoteShardBytes(uint64_t bytes, bool lasting = false);
+  uint64_t shard_bytes() const { return shard_bytes_; }
   void NoteBytesOf(ShardId shard, uint64_t bytes);
 
   // What a shard's owner says of its files.

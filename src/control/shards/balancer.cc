@@ -10,6 +10,8 @@ namespace tercet::control {
 namespace {
 
 constexpr Duration kWeighInterval = 1s;
+// Shards that have been smaller for this long count as smaller, or a lost copy might never find room.
+constexpr Duration kLastingFall = 1min;
 // A node that took over more than it can carry never ends its replay, and must be relieved all the same.
 constexpr Duration kLongestRecovery = 5s;
 
@@ -65,7 +67,10 @@ void Balancer::MeasureShards() {
     bytes += shard.serving()->deep_bytes;
     ++count;
   }
-  if (count > 0) model_.NoteShardBytes(bytes / count);
+  if (count == 0) return;
+  const Instant now = runtime_.Now();
+  if (bytes / count >= model_.shard_bytes() - model_.shard_bytes() / 20) near_peak_at_ = now;
+  model_.NoteShardBytes(bytes / count, now - near_peak_at_ > kLastingFall);
 }
 
 bool Balancer::WeighShards() {

@@ -33,6 +33,7 @@ class Balancer {
   SkewWatch skew_;
   Plan plan_;
   Instant weigh_at_;
+  Instant near_peak_at_;  // The mean size of the shards.
   // What Balance was last given.
   std::vector<Readiness> readiness_;
   uint64_t model_version_ = 0;  // Zero if it has more to do in any case.
