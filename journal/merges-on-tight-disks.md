@@ -51,7 +51,7 @@ In one more run a backup and one merge node of three were killed, and then all p
 
 ## Three faults of measurement
 
-Other seeds of those tests showed them.
+Other seeds of `MergeTurns`, and `TightHolders.DrainInAWave`, showed them.
 
 - **A disk passed for full while its reserve for merges was resized,** since its free space and the reserve's size came from different moments. That stopped writes for 3 s, and made all shards due. Such a measurement now changes no verdict.
 - **The room that a holder reported jumped by a fifth** for the same reason, and shares follow it. It now comes from one measurement.
@@ -59,7 +59,7 @@ Other seeds of those tests showed them.
 
 ## What it leaves
 
-- None of this has run on a fleet. There a merge takes ten times as long, and its inputs stay no longer.
-- On disks of twice the data, merges still come in bursts, at three times the mean.
+- None of this has run on a fleet. There a merge should take ten times as long, and its inputs stay no longer.
+- On disks of twice the data, merges still come in bursts, at twice the mean.
 - Reclaims of large values on a tight disk keep to the pace, but don't take turns.
 - A holder gets a shard only up to four fifths of its room, garbage included. So at 2.6 times the live data, a lost backup's shards barely find room under steady overwrites, and status does not say that room is what they lack.
