@@ -50,7 +50,9 @@ No-ops need format version 5. An owner that logs them also writes the era of eac
 
 On real processes, 40,000 keys were rolled back while three clients wrote 24,000 of them once each, in 14 ways that mostly change nothing. The four runs had kills, pauses, a resize and an upgrade from 0.5.0. One way was undone, in 198 to 321 keys a run: a `SET` of an absent key with a deadline that has passed. It returned early so as not to end a watch, and now leaves a no-op.
 
-The feed, exports, a restore and a restart after a kill of all nodes agreed with the cluster. A purge erases the names in no-ops. Four rollbacks at once, of 160 MB of keys, took 10 s.
+With the command's clock 7 s behind, 1,583 keys that the mistake had just made expire were left, as if they had changed since. An absent key that had a deadline now counts as expired, whatever that clock says, since the condition catches a deletion.
+
+The feed, exports, a standby, a restore and a restart after a kill of all nodes agreed with the cluster. A purge erases the names in no-ops. Four rollbacks at once, of 160 MB of keys, took 10 s.
 
 ## Other surprises
 

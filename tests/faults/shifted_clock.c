@@ -1,4 +1,5 @@
 // For LD_PRELOAD: shifts the wall clock by the length, in days, of the file $CLOCK_AHEAD, less that of $CLOCK_BEHIND.
+// $CLOCK_SECONDS, if it is set, adds so many seconds.
 // The kernel calls it synced while the file $CLOCK_SYNCED exists. If that is not empty, ntpd has only just started.
 // It allocates nothing, since jemalloc reads the clock while it starts. With libfaketime the program hangs.
 
@@ -16,7 +17,9 @@ static time_t SecondsIn(const char* variable) {
 
 int clock_gettime(clockid_t clock, struct timespec* now) {
   const int result = (int)syscall(SYS_clock_gettime, clock, now);
-  if (clock == CLOCK_REALTIME) now->tv_sec += SecondsIn("CLOCK_AHEAD") - SecondsIn("CLOCK_BEHIND");
+  if (clock != CLOCK_REALTIME) return result;
+  const char* const seconds = getenv("CLOCK_SECONDS");
+  now->tv_sec += SecondsIn("CLOCK_AHEAD") - SecondsIn("CLOCK_BEHIND") + (seconds != NULL ? atoi(seconds) : 0);
   return result;
 }
 

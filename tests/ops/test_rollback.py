@@ -17,6 +17,7 @@ from typing import Any
 import pytest
 import redis
 
+from faults.rig import shifted_clocks
 from ops.test_archive import follow_manual, read, refusal
 from support.cluster import TERCET, Cluster, tercet, wait_until
 from support.mock_s3 import MockS3
@@ -269,6 +270,22 @@ def test_a_last_write_that_changes_nothing_is_kept(moment: bytes, fails_over: bo
         with relay(cluster, at_first({moment: write_again})) as connect:
             assert tercet(*command, connect).stdout == counts(1, 3)
         assert values(cluster, keys) == [b"bad", None, None, b"old"]
+
+
+def test_a_key_that_has_expired_goes_back_though_the_commands_clock_is_behind(tmp_path: Path) -> None:
+    environment_of, _ = shifted_clocks(tmp_path)
+    keys = ["expired", "deleted at the last moment"]
+    with new_cluster() as cluster:
+        cluster.run("archive", "start", "--to=history")
+        set_all(cluster, keys, "old")
+        to = next_second()
+        send(cluster, [("EXPIRE", keys[0], 8), ("EXPIRE", keys[1], 999)])
+        command = ["rollback", "--from=history", f"--to={to}", f"--until={next_second()}", "--match=*"]
+        wait_until(lambda: values(cluster, keys[:1]) == [None])
+        behind = ["env", *environment_of("command"), "CLOCK_SECONDS=-9"]
+        with relay(cluster, at_first({b"GET": lambda: send(cluster, [("DEL", keys[1])])})) as connect:
+            assert tercet(*command, connect, launcher=behind).stdout == counts(1, 1)
+        assert values(cluster, keys) == [b"old", None]
 
 
 def test_deletions_of_absent_keys_take_no_lasting_room() -> None:

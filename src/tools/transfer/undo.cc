@@ -115,8 +115,8 @@ void Undoer::Read(Errand& errand) {
 
 void Undoer::Decide(Errand& errand, std::optional<LogIndex> unwritten_up_to, UnixMs now) {
   if (errand.refused) return;
-  // The cluster's time decides what has expired, and this machine's clock may be ahead of it.
-  const Row after = errand.live ? errand.mistake->after : AsOf(errand.mistake->after, now);
+  // The cluster decides what has expired, and not this machine's clock. If a write removed it, the condition fails.
+  const Row after = AsOf(errand.mistake->after, errand.live ? 0 : UINT64_MAX);
   // A key that is gone forgets its version in time.
   const bool same_version = errand.version == after.version || (!errand.live && !errand.version);
   if (errand.Shows(AsOf(errand.mistake->before, now), errand.has_value_before)) {
