@@ -4,6 +4,7 @@ namespace tercet::resp::link {
 namespace {
 
 constexpr Duration kLongestHold = 2ms;
+constexpr Duration kLongestFarHold = kFarBeat - 2ms;
 // Holds end at multiples of this, so that those of many links share a wake-up.
 constexpr Duration kHoldGrain = 500us;
 
@@ -32,9 +33,11 @@ void LinkReplies::Flush() {
 }
 
 void LinkReplies::OnTurnEnd() {
-  if (due_ || tallies_[0].closes_gaps() || tallies_[1].closes_gaps()) return Flush();
+  const bool far = far_writes_ > 0;
+  if (due_ || (tallies_[0].closes_gaps() && !far) || tallies_[1].closes_gaps()) return Flush();
   if (frames_.empty() || std::exchange(holding_, true)) return;
-  runtime_.After(kLongestHold - SinceBeat(runtime_, kHoldGrain), hold_.Bind([this] { Flush(); }));
+  const Duration hold = far ? kLongestFarHold : kLongestHold;
+  runtime_.After(hold - SinceBeat(runtime_, kHoldGrain), hold_.Bind([this] { Flush(); }));
 }
 
 }  // namespace tercet::resp::link
