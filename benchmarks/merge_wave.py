@@ -3,8 +3,8 @@
 
     benchmarks/merge_wave.py --dir /dev/shm/wave --disk-times 2.6
 
-Each holder has ten or eleven shards on a disk in memory. The defaults are an eighth of a holder of journal/fleet-of-0.6.0.md,
-and take up to 25 GB. It needs root or user namespaces. $TERCET names the program.
+Each holder has ten or eleven shards on a disk in memory. The defaults are an eighth of a holder of
+journal/fleet-of-0.6.0.md, and take up to 25 GB. It needs root or user namespaces. $TERCET names the program.
 """
 
 import argparse
