@@ -46,6 +46,13 @@ about 80 and 90%, a weak machine stays and slows pipelines where it could perhap
 
 `ShortOfCores` gives simulated loops three fifths of a core. The thresholds have not been tried on real machines.
 
+| Left out | An owner has a slow link at the peak | A surge comes after a relief |
+|---|---|---|
+| The wait for a core | It is relieved, and writes wait for 8.5 s | No shard comes back |
+| The question of room | The same | |
+| The recall | | No shard comes back |
+| Nothing | It stays, and no write waits for 1 s | The first step comes after 5 s |
+
 ## One rule for a node that returns
 
 Three conditions each kept duties from a node that was back from an outage: a slow link, a late loop with no shards, and
@@ -64,7 +71,7 @@ The figures are failures among shifts of the seed.
 | `NoOwnerIsRelievedOfAShardThatIsFarTooHotForAny` | The same, and an heir that replays the hot shard's log has served nothing yet | Those two; and it inherits the excuse | 6 of 8, once | 2 of 8; 0 of 24 |
 | `ThreeNodesThatAreSlowAtOnceAreEachBlamedForTheirOwnFault` | The peers waited for the stalling node's votes. So it did not stand out, and another node's trial could not end | Such waits count neither as the norm nor against a trial | 5 of 32 | 0 of 64 |
 | `AWideOneIsNotRefusedThoughItsRangeIsWrittenAllTheTime` | With slow disks a move took over 2 s, so the leader began it again, in the middle of a lull | A change gets the time of eight usual syncs more | 6 of 16 | 4 of 16 |
-| | A lull ran out of its allowance just before the last moves had ended | It spends none while they are under way | | 0 of 40 |
+| | A lull ran out of its allowance just before the last moves had ended | It spends none while they are under way | | 0 of 56 |
 
 A node that had lost half of its share also waited 5 s to lose the rest, even if its loop was by then over 250 ms late.
-That failed `ANodeWhoseCpuIsFarSlowerIsRelieved` once in 16 seeds, and it no longer waits.
+That failed `ANodeWhoseCpuIsFarSlowerIsRelieved` once in 16 seeds, and it no longer waits. Now none of 32 fails.

@@ -31,4 +31,7 @@ While the loop is over 70% busy with other work, the listing rests for 100 ms be
 then takes 3% of the loop, and 150 s for those tags. Meanwhile each scan across shards searches the unlisted shards whole,
 which took 30 ms here against 8. The listing does not rest if over 64 shards lack one, as scans then wait for it.
 
+**Its gain is not measured.** In two pairs of local runs, at 120,000 and 280,000 writes a second, the new owner's loop stayed
+under 65%. So the listing hardly rested, and the programs did not differ. Only a simulated full loop has shown the rests.
+
 The lookups were left alone. They end when the meters' clocks pass the [ceiling](version-ceilings.md) of the run that was handed over.

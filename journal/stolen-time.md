@@ -88,4 +88,4 @@ second, was then excused for having just gained them, and failed over again. Cli
 
 Now a node loses its share at once if its clients were harmed before an outage, and its loop stands out after it. A node
 that only froze shows no harm before, so it is left alone. The test passes unchanged, at its seed and seven others. The test of a hot
-shard failed at one of eight with this rule, which is about its rate before (HS1). Nobody else has tried the rule.
+shard failed at one of eight with this rule, which is about its rate before (HS1). It has since become a part of [one rule for returns](headroom.md#one-rule-for-a-node-that-returns).
