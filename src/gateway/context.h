@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <list>
 #include <map>
 #include <optional>
 
@@ -22,12 +23,16 @@ namespace tercet::gateway {
 namespace link = resp::link;
 
 class Link;
+class Overdraft;
 
 // A session's place in its thread, and its name on links. It is not reused while a request of it is under way.
 using SessionId = uint32_t;
 
 // About what a busy client costs beside its requests and replies.
 inline constexpr size_t kConnectionBytes = 8 * kKiB;
+// A client can always read this much, and run a command of this size at once. With its count of references, it takes
+// 2 KiB.
+inline constexpr size_t kLeastRead = 2 * kKiB - 64;
 
 // How the parts of a thread reach its sessions.
 class Switchboard {
@@ -113,6 +118,8 @@ struct Context {
   size_t ring_bytes = 0;
   size_t connection_bytes = 0;  // kConnectionBytes for each client.
   size_t reserved_bytes = 0;    // For the replies that are on their way.
+  size_t free_overdrafts = std::max<size_t>(most_bytes / 4 / resp::kSmallBytes, 16);
+  std::list<Overdraft*> overdraft_queue;
 
   bool MissedTicks() const { return now - ticked_at > 300ms; }
   Instant ThawedAt() const { return MissedTicks() && now - ticked_at > options.deadline / 2 ? now : thawed_at; }
@@ -120,6 +127,7 @@ struct Context {
   Duration StoodStill() const { return MissedTicks() ? now - ticked_at : now - woke_at < 1s ? stood_for : Duration(); }
   // About how long new input may have waited for the thread, which should `tick` so often.
   Duration Lag(Duration tick) const { return std::max({tick_gap - tick, now - ticked_at - tick, StoodStill()}); }
+  // A small one may have to wait for an Overdraft.
   bool RequestFits(size_t bytes) const { return bytes <= resp::kSmallBytes || request_bytes + bytes <= most_bytes; }
   bool ReplyFits(size_t bytes) const { return bytes <= resp::kSmallBytes || reply_bytes + bytes <= most_bytes; }
   // How much of `most_bytes` pipelines may fill. Connections take their cost out of it, but leave half, so that a
@@ -130,9 +138,9 @@ struct Context {
   // Input can be charged only once it is read. So one read takes a small part of what is free, and the rest waits in
   // the socket.
   size_t InputRoom() const {
-    constexpr size_t kLeastRead = 4 * kKiB;
     constexpr size_t kParts = 16;
-    return std::max(kLeastRead, (PipelineRoom() - std::min(PipelineRoom(), request_bytes)) / kParts);
+    if (request_bytes >= most_bytes) return kLeastRead;
+    return std::max(2 * kLeastRead, (PipelineRoom() - std::min(PipelineRoom(), request_bytes)) / kParts);
   }
   double MemoryUsed() const {
     const size_t bytes = std::max({request_bytes, reply_bytes + reserved_bytes, connection_bytes});

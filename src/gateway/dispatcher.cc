@@ -187,17 +187,6 @@ bool Dispatcher::Dispatch(Args args, std::string_view text, const Bytes& input) 
   return true;
 }
 
-inline std::optional<Slot> Dispatcher::SlotIfAllowed(const Command& command, Args args) const {
-  if (command.guard != nullptr || !command.Takes(args.size()) || args[1].size() > kMaxKeyBytes) return std::nullopt;
-  if (uint64_t steps = 0; !client_.permit->unrestricted() && client_.permit->Check(command, args, false, steps))
-    return std::nullopt;
-  const Slot slot = SlotOf(args[1]);
-  for (size_t i = 1 + command.key_step(); command.many_keys() && i < args.size(); i += command.key_step()) {
-    if (args[i].size() > kMaxKeyBytes || SlotOf(args[i]) != slot) return std::nullopt;
-  }
-  return slot;
-}
-
 // The command before has passed all that depends only on the connection, and no command of a run changes any of that.
 size_t Dispatcher::DispatchRun(std::string_view input) {
   if (!bars_.empty() || !RequestRun::CanFollow(requests_) || context_.door.refusing(context_.now)) return 0;
@@ -215,7 +204,8 @@ size_t Dispatcher::DispatchRun(std::string_view input) {
       command = resp::FindCommand(name = args[0]);
       if (command == nullptr || command->group != (writes ? Group::kWrite : Group::kRead)) break;
     }
-    const std::optional<Slot> slot = SlotIfAllowed(*command, args);
+    if (command->guard != nullptr || !command->Takes(args.size()) || DenialOf(*command, args)) break;
+    const auto slot = resp::SlotOfKeys(*command, args);
     if (!slot) break;
     const bool guarded = writes && !resp::IsHarmlessToRepeat(*command, args);
     if (!run.Add(parsed.text(), *slot, NilOf(writes ? Sort::kWrite : Sort::kRead, guarded))) break;

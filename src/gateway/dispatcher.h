@@ -129,8 +129,6 @@ class Dispatcher final : public resp::Intake, Caller {
   void NoteWhatACrashWouldTake() { open_transaction_.Set(watched_slot(), multi_slot()); }
   // Sets `write_` and `verdict_`, if the command would submit a write or a transaction.
   void Judge(const resp::Command& command, resp::Args args);
-  // Empty unless Intake would take the command and hand it to RunOnKeys.
-  std::optional<Slot> SlotIfAllowed(const resp::Command& command, resp::Args args) const;
   void TurnAway(Slot slot, bool writes);
   uint8_t Flags(bool writes, resp::Protocol protocol) const;
   void Submit(Bytes text, Slot slot, PendingRequest::Sort sort, bool writes);

@@ -62,6 +62,7 @@ std::unique_ptr<Stream> Session::Detach(ConnectionTracker::End end) {
   input_.Clear();
   output_.Clear();
   pinned_.Clear();
+  overdraft_.End();
   context_.now = context_.runtime.Now();
   dispatcher_.connection_tracker().OnEnd(flow(), end);
   dispatcher_.Abandon();
@@ -171,7 +172,7 @@ size_t Session::OnInput(const Bytes& input) {
   using enum resp::AdmissionQueue::Stop;
   const bool waits = paused_ && !closing_ && heir_ == nullptr && !draining_since_ && !OutputFull();
   // In an overload every connection stalls, and so makes its sender's others wait at the quarantine check.
-  const bool has_room = orders().has_room() && !dispatcher_.quarantine_check().waiting();
+  const bool has_room = orders().has_room() && !overdraft_.waits() && !dispatcher_.quarantine_check().waiting();
   queue_.OnConsumed(input.size(), consumed,
                     !waits                                             ? kNone
                     : has_room || dispatcher_.client().has_scan_rate() ? kOwnCommand
@@ -206,6 +207,9 @@ size_t Session::Consume(const Bytes& input) {
     if (paused_) break;
     const std::string_view rest = input.view().substr(consumed_ - before);
     const resp::Parsed parsed = parser_.Next(rest, dispatcher_.is_trusted(), context_.words);
+    paused_ = (parsed.kind == resp::Parsed::Kind::kCommand || parsed.kind == resp::Parsed::Kind::kIncomplete) &&
+              !HasMemoryFor(parsed.size);
+    if (paused_) break;
     if (parsed.kind == resp::Parsed::Kind::kCommand) {
       const uint64_t taken = orders().taken();
       paused_ = !Run(rest.substr(0, parsed.size), input);
@@ -223,7 +227,7 @@ size_t Session::Consume(const Bytes& input) {
     } else if (parsed.kind == resp::Parsed::Kind::kIncomplete) {
       in_a_command_ = true;
       input_.Set(context_.request_bytes, parsed.size);
-      if (parsed.size > kSmallBytes) stream_->Expect(parsed.size);
+      if (parsed.size > kLeastRead) stream_->Expect(parsed.size);
       break;
     } else if (parsed.kind != resp::Parsed::Kind::kNothing) {
       closing_ = parsed.kind == resp::Parsed::Kind::kBroken;
@@ -237,6 +241,19 @@ size_t Session::Consume(const Bytes& input) {
   if (refusing_ && paused_) refused_end_ = received;
   if (heir_ != nullptr) context_.switchboard.Wake(id_);
   return consumed_ - before;
+}
+
+inline bool Session::HasMemoryFor(size_t bytes) {
+  if (bytes + dispatcher_.queued_bytes() <= kLeastRead || bytes > kSmallBytes || dropping_) return true;
+  const bool admitted = asked_at_ == consumed_ && !overdraft_.queued();
+  asked_at_ = consumed_;
+  return admitted || overdraft_.Ask();
+}
+
+// A turn lasts until the command for which it was given is answered, or its transaction.
+void Session::RepayOverdraft() {
+  const bool unused = asked_at_ == consumed_ || dispatcher_.in_transaction();
+  if (!unused && (dispatcher_.idle() || context_.has_room())) overdraft_.End();
 }
 
 bool Session::AwaitsProof() const {
@@ -337,7 +354,8 @@ bool Session::OutputFull() const {
 }
 
 bool Session::HasRoom() const {
-  return dropping_ || (!releasing() && !draining_since_ && !OutputFull() && dispatcher_.has_room());
+  return dropping_ ||
+         (!releasing() && !draining_since_ && !OutputFull() && !overdraft_.waits() && dispatcher_.has_room());
 }
 
 bool Session::ReadsAhead() const {
@@ -394,6 +412,7 @@ bool Session::OnInputEnd() {
 void Session::Step(bool news) {
   dispatcher_.Advance(stream_.get(), news);
   if (!stream_) return;
+  if (overdraft_.held()) RepayOverdraft();
   if (orders().outlet().kept_from()) ReleaseReplies();
   ConnectionTracker& connection_tracker = dispatcher_.connection_tracker();
   connection_tracker.Watch(flow());
@@ -457,6 +476,8 @@ void Session::Tick() {
   if (!stream_) return;
   const Instant now = context_.now;
   if (!dispatcher_.is_stranger()) trusted_at_ = now;
+  // Others must not wait for a client that is slow to send the rest.
+  if (overdraft_.held() && dispatcher_.idle() && !paused_) overdraft_.End();
   dispatcher_.FollowLinkPool();
   resp::Card& card = dispatcher_.card();
   card.Tick(input_.bytes(), stream_->queued_bytes());
@@ -477,6 +498,7 @@ void Session::Tick() {
   if (stuck && paused_ && OutputFull() && !ReadsAhead() && !dispatcher_.is_stranger()) {
     context_.runtime.Count("gateway.pipeline_cut_off");
     dropping_ = true;
+    overdraft_.End();
     progress_at_ = now;
     Resume();
   } else if (now - trusted_at_ >= resp::kAuthTimeout || (stuck && (hoards || closing_))) {

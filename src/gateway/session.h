@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "gateway/dispatcher.h"
+#include "gateway/overdraft.h"
 #include "gateway/whole_call.h"
 
 namespace tercet::gateway {
@@ -56,6 +57,9 @@ class Session final : StreamHandler {
   // Lets the replies go that the outlet need keep no longer.
   void ReleaseReplies();
   ConnectionTracker::Flow flow() const;
+  // Whether the next command, which has at least `bytes`, may be read on and run.
+  bool HasMemoryFor(size_t bytes);
+  void RepayOverdraft();
   // Returns false if the command must wait.
   bool Run(std::string_view text, const Bytes& input);
   void Refuse(std::string_view unread, std::string_view error);
@@ -112,6 +116,8 @@ class Session final : StreamHandler {
   resp::Charge input_;
   resp::Charge output_;
   resp::Charge pinned_;
+  Overdraft overdraft_{context_, id_};
+  std::optional<uint64_t> asked_at_;  // Where the last command began that asked it. It is admitted unless it is queued.
 
   // A client that can't send the rest of its pipeline never gets to its replies. Until it has taken them all, its
   // commands are only counted, and each gets an error.

@@ -224,7 +224,8 @@ size_t Connection::ReceiveOnce() {
     return 0;
   }
   if (AwaitMemory()) return 0;
-  const std::span<char> room = input_.Room(read_room_ != nullptr ? (*read_room_)() : SIZE_MAX);
+  const std::span<char> room =
+      input_.Room(read_room_ != nullptr ? std::max((*read_room_)(), transport_->least_room()) : SIZE_MAX);
   const auto got = transport_->Receive(socket_.get(), room);
   if (!got) {
     Fail(got.error());

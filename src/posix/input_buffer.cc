@@ -35,6 +35,7 @@ void Block::Recycle() {
 std::span<char> InputBuffer::Room(size_t most) {
   const size_t have = unconsumed_.size();
   const size_t need = std::min(expected_, 2 * kMaxRequestBytes);
+  tight_ = most <= kShortBytes;
   most = std::max(most, need - std::min(need, have));
   if (std::max(have, need) <= kLongBytes) {
     own_ = {};
@@ -69,7 +70,7 @@ void InputBuffer::Received(size_t bytes) {
     return;
   }
   unconsumed_.view().copy(shared_.room().data(), unconsumed_.size());
-  if (total > kShortBytes) {
+  if (total > kShortBytes && !tight_) {
     shared_.Fill(total);
     unconsumed_ = shared_.Tail(total);
     return;

@@ -30,8 +30,8 @@ class Block {
 // One stream's unconsumed input.
 //
 // Streams read into one block that the whole loop shares, so an idle stream holds no memory. Short input is copied
-// out of it, so that a handler which keeps a small message doesn't keep the block. A long message gets a block of its
-// own.
+// out of it, so that a handler which keeps a small message doesn't keep the block. So is that of a short `most`. A long
+// message gets a block of its own.
 class InputBuffer {
  public:
   explicit InputBuffer(Block& shared) : shared_(shared) {}
@@ -56,6 +56,7 @@ class InputBuffer {
   Bytes unconsumed_;
   size_t expected_ = 0;
   size_t copies_ = 3;
+  bool tight_ = false;       // The reader is short of memory, and its input may wait for long.
   size_t provided_for_ = 0;  // The length up to which this message asks for no more memory.
 };
 

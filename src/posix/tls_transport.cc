@@ -110,6 +110,7 @@ class TlsTransport final : public Transport {
   Result<Input> Receive(int /*socket*/, std::span<char> into) override {
     size_t total = 0;
     filled_ = false;
+    SSL_set_read_ahead(ssl_.get(), into.size() > least_room() ? 1 : 0);
     for (int records = 1; !end_ && !filled_; ++records) {
       size_t got = 0;
       ERR_clear_error();
@@ -142,6 +143,7 @@ class TlsTransport final : public Transport {
     return {};
   }
 
+  size_t least_room() const override { return SSL3_RT_MAX_PLAIN_LENGTH; }
   bool holds_input() const override { return filled_ || end_.has_value(); }
   bool has_output(const OutputQueue& output) const override {
     return !encrypted_.empty() || (writable() && !output.empty());

@@ -33,6 +33,8 @@ class Transport {
   // Sends as much as the kernel takes at once.
   virtual Result<> Send(int socket, OutputQueue& output);
 
+  // With less room, Receive may keep a buffer for the rest, which nobody counts.
+  virtual size_t least_room() const { return 0; }
   // Whether Receive may give more although the socket is not readable.
   virtual bool holds_input() const { return false; }
   // Whether Send could go on if the socket were writable.

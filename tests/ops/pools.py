@@ -13,12 +13,16 @@ def allow_many_files():
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
 
 
+def anonymous_mib(pid):
+    return int(Path(f"/proc/{pid}/status").read_text().split("RssAnon:")[1].split()[0]) >> 10
+
+
 def peak_mib_under_pool(pid, address, connections, exchange):
     """Returns the most anonymous memory that the gateway had. Each connection sends a batch, and checks the replies.
 
     `exchange` takes the connection's number, and gives those two.
     """
-    status, peak = Path(f"/proc/{pid}/status"), 0
+    peak = 0
     with selectors.DefaultSelector() as selector:
         for number in range(connections):
             link = Client(address).socket
@@ -29,7 +33,7 @@ def peak_mib_under_pool(pid, address, connections, exchange):
         while selector.get_map():
             ready = selector.select(30)
             assert ready
-            peak = max(peak, int(status.read_text().split("RssAnon:")[1].split()[0]) >> 10)
+            peak = max(peak, anonymous_mib(pid))
             for key, events in ready:
                 state = key.data
                 if events & selectors.EVENT_WRITE:

@@ -89,9 +89,7 @@ bool Intake::Take(const Command* command, Args args) {
 // A gateway wraps a WATCH in MULTI too. And were its MULTI denied, the commands behind would run one by one.
 bool Intake::CheckRights(const Command& command, Args args) {
   if (client_.via_gateway && OpensOrEndsMulti(command) && args.size() == 1) return true;
-  uint64_t steps = 0;
-  const std::optional<Denial> denial =
-      client_.permit->Check(command, args, in_transaction(), multi_ ? multi_->match_steps : steps);
+  const std::optional<Denial> denial = DenialOf(command, args);
   if (!denial) return true;
   denials_.Add(*denial, client_.permit->user(), client_, in_transaction(), runtime_.WallClock());
   Reject(command, denial->error);
@@ -139,22 +137,11 @@ bool Intake::CountKeys(size_t keys) {
 }
 
 std::optional<Slot> Intake::CheckKeys(const Command& command, Args args) {
-  std::optional<Slot> slot;
-  const size_t end = command.KeysEnd(args.size());
-  if (!CountKeys((end - 1) / command.key_step())) return std::nullopt;
-  for (size_t i = 1; i < end; i += command.key_step()) {
-    if (args[i].size() > kMaxKeyBytes) {
-      Refuse("ERR a key may be at most 4 KiB");
-      return std::nullopt;
-    }
-    const Slot own = SlotOf(args[i]);
-    if (slot && *slot != own) {
-      Refuse(kCrossSlot);
-      return std::nullopt;
-    }
-    slot = own;
-  }
-  return slot;
+  if (!CountKeys((command.KeysEnd(args.size()) - 1) / command.key_step())) return std::nullopt;
+  const auto slot = SlotOfKeys(command, args);
+  if (slot) return *slot;
+  Refuse(slot.error());
+  return std::nullopt;
 }
 
 void Intake::Queue(const Command& command, Args args) {

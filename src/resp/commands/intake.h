@@ -4,13 +4,27 @@
 #include <string>
 #include <string_view>
 
+#include "base/slot.h"
 #include "resp/commands/client.h"
 #include "resp/commands/command_table.h"
 #include "resp/commands/meter.h"
 #include "resp/commands/watch_list.h"
+#include "resp/protocol/text.h"
 #include "runtime/runtime.h"
 
 namespace tercet::resp {
+
+// The one slot of all the command's keys, or else the error. Requires: it has keys, and takes `args`.
+inline tl::expected<Slot, std::string_view> SlotOfKeys(const Command& command, Args args) {
+  constexpr std::string_view kKeyTooLong = "ERR a key may be at most 4 KiB";
+  if (args[1].size() > kMaxKeyBytes) return tl::unexpected(kKeyTooLong);
+  const Slot slot = SlotOf(args[1]);
+  for (size_t i = 1 + command.key_step(); command.many_keys() && i < args.size(); i += command.key_step()) {
+    if (args[i].size() > kMaxKeyBytes) return tl::unexpected(kKeyTooLong);
+    if (SlotOf(args[i]) != slot) return tl::unexpected(kCrossSlot);
+  }
+  return slot;
+}
 
 // Checks one client's commands, and knows its open MULTI and watched keys. Nodes and gateways differ only in what they
 // do with those that pass. Each command leads to one call that sends or runs something.
@@ -55,6 +69,12 @@ class Intake {
   WatchList& watched() { return watched_; }
   const WatchList& watched() const { return watched_; }
   void SendError(std::string_view error);
+  // Why the client's user may not run the command now. Requires: it has a permit.
+  std::optional<Denial> DenialOf(const Command& command, Args args) {
+    if (client_.permit->unrestricted()) return std::nullopt;
+    uint64_t steps = 0;
+    return client_.permit->Check(command, args, in_transaction(), multi_ ? multi_->match_steps : steps);
+  }
 
  private:
   struct Multi {
