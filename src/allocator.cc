@@ -36,12 +36,11 @@ void tercet::posix::TightenHeap() {
 
 bool tercet::posix::IsHeapTight() { return heap_is_tight; }
 
-void tercet::posix::TrimHeap() {
-  constexpr size_t kMostFreeBytes = 32 * kMiB;
+void tercet::posix::TrimHeap(size_t most_free_bytes) {
   uint64_t refresh = 1;
   mallctl("epoch", nullptr, nullptr, &refresh, sizeof(refresh));
   size_t pages = 0;
   size_t size = sizeof(pages);
   mallctl("stats.arenas.0.pdirty", &pages, &size, nullptr, 0);
-  if (pages * kPageBytes > kMostFreeBytes) mallctl("arena.0.purge", nullptr, nullptr, nullptr, 0);
+  if (pages * kPageBytes > most_free_bytes) mallctl("arena.0.purge", nullptr, nullptr, nullptr, 0);
 }

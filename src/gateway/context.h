@@ -118,7 +118,7 @@ struct Context {
   size_t ring_bytes = 0;
   size_t connection_bytes = 0;  // kConnectionBytes for each client.
   size_t reserved_bytes = 0;    // For the replies that are on their way.
-  size_t free_overdrafts = std::max<size_t>(most_bytes / 4 / resp::kSmallBytes, 16);
+  size_t free_overdrafts = std::max<size_t>(most_bytes / 8 / resp::kSmallBytes, 16);
   std::list<Overdraft*> overdraft_queue;
 
   bool MissedTicks() const { return now - ticked_at > 300ms; }
@@ -139,7 +139,7 @@ struct Context {
   // the socket.
   size_t InputRoom() const {
     constexpr size_t kParts = 16;
-    if (request_bytes >= most_bytes) return kLeastRead;
+    if (request_bytes >= most_bytes || !overdraft_queue.empty()) return kLeastRead;
     return std::max(2 * kLeastRead, (PipelineRoom() - std::min(PipelineRoom(), request_bytes)) / kParts);
   }
   double MemoryUsed() const {

@@ -20,12 +20,12 @@ class Overdraft {
   bool held() const { return state_ == State::kHeld; }
   bool queued() const { return state_ == State::kWaiting; }
   // Whether asking again is of no use yet.
-  bool waits() const { return queued() && !context_.has_room(); }
+  bool waits() const { return queued() && needed(); }
 
-  // Returns whether the client may take a small command. If not, its session is woken at its turn.
+  // Returns whether a client with nothing under way may take a small command. If not, its session is woken at its turn.
   bool Ask() {
     if (held()) return true;
-    if (context_.has_room()) {
+    if (!needed()) {
       End();
       return true;
     }
@@ -58,6 +58,8 @@ class Overdraft {
 
  private:
   enum class State : uint8_t { kNone, kWaiting, kHeld };
+
+  bool needed() const { return !context_.has_room() || context_.request_bytes >= context_.PipelineRoom(); }
 
   Context& context_;
   const SessionId session_;

@@ -243,14 +243,15 @@ size_t Session::Consume(const Bytes& input) {
   return consumed_ - before;
 }
 
+// A client with commands under way has passed HasRoom.
 inline bool Session::HasMemoryFor(size_t bytes) {
   if (bytes + dispatcher_.queued_bytes() <= kLeastRead || bytes > kSmallBytes || dropping_) return true;
   const bool admitted = asked_at_ == consumed_ && !overdraft_.queued();
   asked_at_ = consumed_;
-  return admitted || overdraft_.Ask();
+  return admitted || !dispatcher_.idle() || overdraft_.Ask();
 }
 
-// A turn lasts until the command for which it was given is answered, or its transaction.
+// A turn lasts until its command or transaction is answered, or there is room for it.
 void Session::RepayOverdraft() {
   const bool unused = asked_at_ == consumed_ || dispatcher_.in_transaction();
   if (!unused && (dispatcher_.idle() || context_.has_room())) overdraft_.End();

@@ -20,6 +20,8 @@ namespace {
 constexpr size_t kMaxUnconsumedBytes = 4 * kMaxRequestBytes;
 // With one message in each turn, a busy standby would fall behind an owner whose turns are shorter.
 constexpr size_t kBytesPerTurn = 2 * kMiB;
+// Hundreds may be read in a turn, before any has a handler that counts its input.
+constexpr size_t kMostReadOfAStranger = 16 * kKiB;
 constexpr size_t kHandlerBytes = 512;  // About a client's session.
 
 }  // namespace
@@ -217,6 +219,12 @@ bool Connection::AwaitMemory() {
   return true;
 }
 
+size_t Connection::MostToRead() const {
+  if (read_room_ == nullptr) return SIZE_MAX;
+  const size_t room = std::min((*read_room_)(), strangers_ != nullptr ? kMostReadOfAStranger : SIZE_MAX);
+  return std::max(room, transport_->least_room());
+}
+
 // Returns the bytes read if they filled the room, so that more may be waiting. Otherwise zero.
 size_t Connection::ReceiveOnce() {
   if (input_.unconsumed().size() > kMaxUnconsumedBytes) {
@@ -224,8 +232,7 @@ size_t Connection::ReceiveOnce() {
     return 0;
   }
   if (AwaitMemory()) return 0;
-  const std::span<char> room =
-      input_.Room(read_room_ != nullptr ? std::max((*read_room_)(), transport_->least_room()) : SIZE_MAX);
+  const std::span<char> room = input_.Room(MostToRead());
   const auto got = transport_->Receive(socket_.get(), room);
   if (!got) {
     Fail(got.error());

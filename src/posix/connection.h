@@ -69,6 +69,7 @@ class Connection final : public EventLoop::Watcher, public std::enable_shared_fr
   // Reads no more until the task that it returns has run.
   Task AwaitTurn();
   bool AwaitMemory();
+  size_t MostToRead() const;
   size_t ReceiveOnce();
   void ReceiveHeldSoon();
   void Offer();

@@ -3,7 +3,7 @@
 namespace tercet::posix {
 
 // Programs that link jemalloc get those of allocator.cc.
-[[gnu::weak]] void TrimHeap() {}
+[[gnu::weak]] void TrimHeap(size_t /*most_free_bytes*/) {}
 [[gnu::weak]] void TightenHeap() {}
 [[gnu::weak]] bool IsHeapTight() { return false; }
 

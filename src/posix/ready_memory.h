@@ -16,7 +16,7 @@ class ReadyMemory {
   // NOLINTNEXTLINE(modernize-avoid-c-arrays)
   explicit ReadyMemory(size_t bytes) : memory_(std::make_unique_for_overwrite<char[]>(bytes)) {
     // Small objects split the buffers of earlier long messages, whose pages would otherwise pile up unused.
-    TrimHeap();
+    TrimHeap(32 * kMiB);
     if (IsHeapTight()) return;
     for (size_t at = 0; at < bytes; at += kPageBytes) static_cast<volatile char&>(memory_[at]) = 0;
   }

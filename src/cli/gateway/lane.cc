@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "posix/connection.h"
+#include "posix/heap.h"
 #include "posix/log_sink.h"
 #include "posix/tcp_network.h"
 #include "posix/threads.h"
@@ -10,6 +11,9 @@ namespace tercet::cli {
 namespace {
 
 using posix::Connection;
+
+constexpr size_t kScantRoom = 16 * kKiB;
+constexpr Duration kTrimEvery = 20ms;
 
 // Accepted addresses are numeric, and only a Unix socket's has no port.
 bool IsFromThisMachine(const Address& remote) {
@@ -22,13 +26,14 @@ Lane::Lane(size_t number, std::unique_ptr<PosixRuntime> runtime, const gateway::
            std::shared_ptr<gateway::Shared> shared, Hooks hooks)
     : runtime_(std::move(runtime)),
       hooks_(std::move(hooks)),
+      most_free_bytes_(options.memory_bytes / 16),
       gateway_(*runtime_, options, shared),
       http_(*runtime_, std::move(hooks_.page)),
       door_(FrontDoor::Make(*runtime_, {.http = [this](auto stream) { http_.Accept(std::move(stream)); },
                                         .client = [this](auto stream) { Welcome(std::move(stream)); },
                                         .open_clients = [shared] { return shared->connections.load(); }})),
       connection_drain_(*runtime_, shared->fences) {
-  runtime_->sockets().LimitReads([this] { return gateway_.input_room(); });
+  runtime_->sockets().LimitReads([this] { return InputRoom(); });
   if (options.threads == 1) return;
   auto carry = [this](auto stream, gateway::ConnectionState state, std::unique_ptr<gateway::MovedConnection> moved) {
     std::optional<posix::LooseSocket> socket = Connection::Loosen(std::move(stream));
@@ -66,6 +71,16 @@ void Lane::Sweep(Orders orders, Callback<Census> done) {
     orders_ = orders;
     done(Obey());
   });
+}
+
+// The pages that requests have freed would come on top of a full budget.
+size_t Lane::InputRoom() {
+  const size_t room = gateway_.input_room();
+  if (room < kScantRoom && runtime_->Now() >= trim_at_) {
+    posix::TrimHeap(most_free_bytes_);
+    trim_at_ = runtime_->Now() + kTrimEvery;
+  }
+  return room;
 }
 
 void Lane::Enter(Client client) {

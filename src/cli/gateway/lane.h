@@ -56,6 +56,7 @@ class Lane {
   void Sweep(Orders orders, Callback<Census> done);
 
  private:
+  size_t InputRoom();
   void Enter(Client client);
   void Welcome(std::unique_ptr<Stream> stream);
   Census Obey();
@@ -64,6 +65,8 @@ class Lane {
 
   std::unique_ptr<PosixRuntime> runtime_;
   Hooks hooks_;
+  const size_t most_free_bytes_;  // Of the heap, while the gateway is short of memory.
+  Instant trim_at_;
   Orders orders_;
   std::optional<size_t> to_pass_on_;  // Counted during a sweep. Only then is a connection picked.
   gateway::Gateway gateway_;
