@@ -35,6 +35,29 @@ We chose the last, but with half of the room left. 1.6 million writes of 1 KB th
 
 **What held.** Beside that pool, and beside an idle one, redis-py's pipelines of 20,000 commands and an `MSET` of 10,000 keys did not hang. Beside the busy one, a value of 2 MB gets `-OVERLOADED`, before and after.
 
-**What is left (OU6).** A connection may always read and run one command of up to 16 KiB, so 8,000 that send 16,000 bytes each took 229 MiB. TLS was not measured again.
+**What was left (OU6).** A connection may always read and run one command of up to 16 KiB, so 8,000 that send 16,000 bytes each took 229 MiB. TLS was not measured again.
 
 **Seen to fail.** Before the change, the tests with 4,000 connections saw 146 MiB for writes and 212 for reads.
+
+## Small commands take turns
+
+A command of up to 16 KiB is never refused for want of memory, so each connection could hold one beside the budget. Now, while a thread has no room, a client with nothing under way waits for one of a fixed number of turns (`Overdraft`).
+Its input stays in its socket, and the session is paused as for any other reason, so the quarantine sees its hang-up. Commands below 2 KiB need no turn. A client that stops in the middle of a command loses its turn within a second, and keeps its memory.
+
+That alone gained little. Heap profiles showed the rest. Each row has the changes above it, and `--memory` is 64 MiB. The figures are peaks in MiB, of one to four runs on a busy machine.
+
+| | 8,000 clients, `SET` of 16,000 bytes | 8,000, `MULTI` of 15 KB | 3,000 with TLS, 16,000 bytes | 3,000 with TLS, pipelines of 1 KB |
+|---|---|---|---|---|
+| Before | 150, 185 | 162, 172 | 144, 165 | 178, 185 |
+| Turns; TLS gives up whole records, so that OpenSSL keeps no buffer and the input is counted | 139 | 180 | 137 | 172 |
+| Input that must wait pins no shared block; reads of 2 KiB once the budget is spent; a first read has at most 16 KiB | 128 to 160 | 126 to 132 | 140 | 161 to 180 |
+| Freed pages go back to the kernel while the budget is spent | 122 to 129 | 113 to 120 | 129 to 135 | 145 to 151 |
+| Half as many turns, and reads of 2 KiB whenever a client waits for one | 115 to 126 | 113 | 124 | 144 |
+
+The test in `tests/ops/gateway/test_large_pools.py` has the first load, with other timing. It saw 208 to 253 MiB before, and 74 to 85 after. Replies of 16,000 bytes to 8,000 clients that read them took only 54 MiB, so nothing was changed for replies.
+
+**What it costs.** The first load took 1.7 to 2.3 s, and 1.1 to 1.4 before. Clients that stop in a command, or whose shard is down, delay others' commands of 2 to 16 KiB while the budget is spent. A gateway with room does nothing new.
+
+**What is left (OU6).** A connection itself takes 6 KiB, and TLS 19 more. A busy one also holds a read: 2 KiB, or a whole record of up to 16 with TLS. A client that stops in a command, or does not read, can hold 16 KiB for each. Nothing limits the number of connections by memory.
+
+**Not built.** Leaving a TLS record in its socket would hide from the quarantine that a call has begun, and a write that its client had given up could then run late. Refusing connections would end pools that fit while they are idle.
