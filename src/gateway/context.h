@@ -89,6 +89,7 @@ struct Context {
   size_t writes_under_way = 0;
   size_t lone_requests = 0;  // Those under way that were their clients' only ones when they left.
   Instant streams_until;
+  size_t far_links = 0;  // Those in use, as of the last tick.
   struct Dials {
     size_t under_way = 0;
     Instant opened_at;  // The last direct link was.
@@ -121,6 +122,10 @@ struct Context {
   size_t free_overdrafts = std::max<size_t>(most_bytes / 8 / resp::kSmallBytes, 16);
   std::list<Overdraft*> overdraft_queue;
 
+  bool wide() const { return far_links >= kManyFarLinks; }
+  bool keeps_far_beat() const { return streaming && wide(); }
+  // Of the rounds.
+  Duration beat() const { return keeps_far_beat() ? kFarBeat : kFlushBeat; }
   bool MissedTicks() const { return now - ticked_at > 300ms; }
   Instant ThawedAt() const { return MissedTicks() && now - ticked_at > options.deadline / 2 ? now : thawed_at; }
   // For how long the thread has just stood still.
