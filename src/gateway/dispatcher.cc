@@ -187,17 +187,6 @@ bool Dispatcher::Dispatch(Args args, std::string_view text, const Bytes& input) 
   return true;
 }
 
-inline std::optional<Slot> Dispatcher::SlotIfAllowed(const Command& command, Args args) const {
-  if (command.guard != nullptr || !command.Takes(args.size()) || args[1].size() > kMaxKeyBytes) return std::nullopt;
-  if (uint64_t steps = 0; !client_.permit->unrestricted() && client_.permit->Check(command, args, false, steps))
-    return std::nullopt;
-  const Slot slot = SlotOf(args[1]);
-  for (size_t i = 1 + command.key_step(); command.many_keys() && i < args.size(); i += command.key_step()) {
-    if (args[i].size() > kMaxKeyBytes || SlotOf(args[i]) != slot) return std::nullopt;
-  }
-  return slot;
-}
-
 // The command before has passed all that depends only on the connection, and no command of a run changes any of that.
 size_t Dispatcher::DispatchRun(std::string_view input) {
   if (!bars_.empty() || !RequestRun::CanFollow(requests_) || context_.door.refusing(context_.now)) return 0;
@@ -215,7 +204,8 @@ size_t Dispatcher::DispatchRun(std::string_view input) {
       command = resp::FindCommand(name = args[0]);
       if (command == nullptr || command->group != (writes ? Group::kWrite : Group::kRead)) break;
     }
-    const std::optional<Slot> slot = SlotIfAllowed(*command, args);
+    if (command->guard != nullptr || !command->Takes(args.size()) || DenialOf(*command, args)) break;
+    const auto slot = resp::SlotOfKeys(*command, args);
     if (!slot) break;
     const bool guarded = writes && !resp::IsHarmlessToRepeat(*command, args);
     if (!run.Add(parsed.text(), *slot, NilOf(writes ? Sort::kWrite : Sort::kRead, guarded))) break;
@@ -303,7 +293,8 @@ void Dispatcher::Submit(Bytes text, Slot slot, Sort sort, bool writes) {
   if (writes) {
     for (const KeyHash key : write_.changed) requests_.written().OnTaken(requests_.taken(), slot, key);
   }
-  const bool unhurried = !writes && (requests_.unhurried() || context_.runtime.Chaos("gateway.unhurried"));
+  const bool unhurried =
+      requests_.Unhurried(writes) || context_.runtime.Chaos(writes ? "gateway.unhurried_write" : "gateway.unhurried");
   requests_.Add(std::move(text), slot, sort, Flags(writes, client_.protocol) | (unhurried ? link::kUnhurried : 0));
   requests_.ExpectNil(NilOf(sort, write_.guarded()));
 }
