@@ -223,3 +223,11 @@ among themselves without end. No answer was wrong, and a sample of 14.5 million 
    to copy, and four minutes later 436, with no load. That is [RM1](bugs/RM1-moves-filled-the-holders-disks.md).
 
 Run 4 of the plan, on a thousand machines, depends on this one, and was not made.
+
+## The question for run 4
+
+Run 3 left five suspects, and each was reproduced on one machine or a small cluster:
+[holders that moved files to no purpose](bugs/RM1-moves-filled-the-holders-disks.md), the wave of merges, dials that gave
+up in a queue of TLS handshakes, a judge that relieved more than the others could take, and a load generator that dialled its
+gateway a hundred times a second. With those mended, does the brief's run pass with TLS, added nodes and a power cut? The
+holders and their disks are those of run 3. One machine can't answer that, for the reasons of run 2.
