@@ -21,11 +21,19 @@ uint64_t Less(uint64_t bytes, uint64_t taken) { return bytes - std::min(bytes, t
 // For the values that merges move.
 uint64_t RoomForSlices(const DiskSpace& space) { return std::min(space.total_bytes / 16, kGiB); }
 
+uint64_t Usable(const DiskSpace& space, const Holdings& held) {
+  return Less(held.bytes + held.reserve_bytes + space.free_bytes, std::min(space.total_bytes / 8, 2 * kGiB));
+}
+
 }  // namespace
 
+uint64_t RoomLeft(const DiskSpace& space, const Settings& settings, const Holdings& held) {
+  return std::min(Less(RoomForFiles(space, settings, held), held.bytes - held.passing_bytes),
+                  Less(Usable(space, held), held.bytes));
+}
+
 uint64_t RoomForFiles(const DiskSpace& space, const Settings& settings, const Holdings& held) {
-  const uint64_t usable =
-      Less(held.bytes + held.reserve_bytes + space.free_bytes, std::min(space.total_bytes / 8, 2 * kGiB));
+  const uint64_t usable = Usable(space, held);
   // A deletion frees nothing until the writes before it have been handed over, and its shard has been merged.
   const uint64_t to_drain = 2 * settings.debt_limit_bytes + 2 * held.bytes / std::max(held.shards, 1U);
   const uint64_t at_least = held.working_bytes == 0 ? 0 : held.working_bytes + std::min(usable / 16, kGiB);
@@ -105,6 +113,8 @@ void DiskRoom::Tick() {
 
 void DiskRoom::Measure() {
   measure_at_ = Instant::max();
+  const std::optional<uint64_t> next = NextReserve();
+  if (next && *next != holdings_.reserve_bytes) resized_at_ = Instant::max();
   struct Found {
     uint64_t reserve_bytes;
     Result<DiskSpace> space;
@@ -112,15 +122,17 @@ void DiskRoom::Measure() {
   };
   runtime_.Compute(
       Pool::kRead,
-      [&disk = runtime_.disk(), store = store_, reserve = holdings_.reserve_bytes, next = NextReserve()] {
+      [&disk = runtime_.disk(), store = store_, reserve = holdings_.reserve_bytes, next] {
         return Found{next || reserve > 0 ? SizeMergeReserve(disk, next) : 0, disk.Space(), store->total_bytes()};
       },
       life_.Bind([this](const Found& found) {
         measure_at_ = runtime_.Now() + kMeasureEvery;
+        resized_at_ = std::min(resized_at_, runtime_.Now());
         if (!found.space) return;
         measured_ = *found.space;
         measured_log_bytes_ = log_bytes_;
         holdings_ = count_holdings_();
+        holdings_.passing_bytes = Less(found.held_bytes, holdings_.bytes);
         holdings_.bytes = found.held_bytes;
         holdings_.reserve_bytes = found.reserve_bytes;
         for (const auto& [key, waiter] : waiters_) {
@@ -186,11 +198,26 @@ void DiskRoom::MakeRoom(uint64_t bytes) {
 }
 
 uint64_t DiskRoom::spare_bytes() const {
-  const uint64_t taken = std::accumulate(booked_.begin(), booked_.end(), store_->total_bytes());
-  const DiskSpace beside_log{measured_.total_bytes, Less(measured_.free_bytes + measured_log_bytes_, log_bytes_)};
-  return std::min(FreeFor(Use::kMerged) + holdings_.reserve_bytes,
-                  Less(RoomForFiles(beside_log, settings_, holdings_), taken));
+  return SpareBeside(holdings_, 0, Less(store_->total_bytes(), holdings_.bytes));
 }
+
+// What has been written since the measurement is mostly a merge's output too.
+uint64_t DiskRoom::lasting_spare_bytes() const {
+  Holdings lasting = holdings_;
+  lasting.bytes -= std::exchange(lasting.passing_bytes, 0);
+  return SpareBeside(lasting, holdings_.passing_bytes, 0);
+}
+
+uint64_t DiskRoom::SpareBeside(const Holdings& held, uint64_t freed, uint64_t written) const {
+  const DiskSpace beside_log{measured_.total_bytes,
+                             Less(measured_.free_bytes + freed + measured_log_bytes_, log_bytes_)};
+  const uint64_t coming =
+      std::accumulate(booked_.begin(), booked_.end(), written) - booked_[static_cast<size_t>(Use::kMerged)];
+  return std::min(FreeFor(Use::kMerged) + held.reserve_bytes + freed,
+                  Less(RoomLeft(beside_log, settings_, held), coming));
+}
+
+uint64_t DiskRoom::room_for_passing() const { return Less(Usable(measured_, holdings_), store_->total_bytes()); }
 
 bool DiskRoom::starved() const {
   return bookings_.empty() && std::ranges::any_of(waiters_, [now = runtime_.Now()](const auto& entry) {
