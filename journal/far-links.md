@@ -35,7 +35,8 @@ machine for that. So **latencies swing more between turns than between rules.** 
 
 ## What an owner sends
 
-These are for each second and owner, under the default rules with TLS, at 400,000 writes a second on ten owners.
+These are for each second, under the default rules with TLS, at 400,000 writes a second. They are means of the twelve
+write nodes, of which two probably had no shards by then.
 
 | To | Packets with data; bare ACKs | What they carry | Does a write wait for it? |
 |---|---|---|---|
@@ -72,7 +73,8 @@ time, and was ready without a core for 21%. A pipelined write took 46 ms.
 | In the program | 6.5 | 2.8 | 1.6 | 1.9 | 12.8 |
 | In the kernel | 3.2 | 3.0 | 3.6 | 4.0 | 13.8 |
 
-So the program alone passes 10 µs on these machines. An owner's loop spent 27, 31 and 39% of its time in the program at
+Those are two turns of the first cluster, with merges under way and the generator's fault that is told below. The program
+alone passes 10 µs on these machines. An owner's loop spent 27, 31 and 39% of its time in the program at
 243,000, 400,000 and 800,000 writes a second with TLS, and 12% in the kernel at each. That is about 2.5 µs for each write,
 on top of a third of a core that any stream costs. We did not get a profile of that third.
 
@@ -106,7 +108,7 @@ The second cluster, with TLS. Each cell has the turns in order.
 | A pipelined write's p50 | 103, 120, 141, 95 | 108, 118, 139, 99 | 150, 104, 100, 106 |
 | Its p99 | 256, 270, 295, 172 | 244, 295, 319, 215 | 360, 256, 279, 315 |
 
-**At 800,000 the rule gains nothing but packets.** Ten owners with TLS were nearly full there, and a late owner already
+**At 800,000 the rule gains nothing but packets.** The owners, probably ten, were nearly full there, and a late owner already
 waits for its last commit: it flushed 80 times a second under either rule. At 243,000 a second, other writes brought nearly
 every flush forward, probably since a thread had too few under way to count as a stream.
 
@@ -143,6 +145,13 @@ after an error. The gateways then took 5.3 to 6.6 cores whatever the latency.
 [Run 3 of the fleet](fleet-of-0.6.0.md) had TLS and that generator, and run 2 made the connections without the handshakes.
 We infer that this was part of run 3's overload and of its 41 µs.
 
+## Tests
+
+Each test of `FarBeat` and `HeldFarReplies` was seen to fail with its part of the rule taken out, and the generator's test
+with the old program. `FarBeatRun` marks every write under faults, and 60 more seeds passed so. The simulator has no rounds,
+so only the clusters have run the gateway's part at 8 ms, and with no fault but the judge's moves and one restart of a
+write machine. Nodes of 0.5.0 ignore the mark by their code. No mixed cluster has run it.
+
 ## What is left
 
 - **Thin readers.** A connection with some tens of reads a second is not patient, so each read has its own question, echo
@@ -150,4 +159,4 @@ We infer that this was part of run 3's overload and of its 41 µs.
 - **TLS** adds about a tenth of a core to each owner's loop and to each gateway. Its cost in a local profile is flat, and
   goes by the records and not the bytes.
 - **Fewer, fuller nodes** are the one large lever, since a third of a core for each owner does not depend on its writes.
-  But on these machines an owner with TLS is slow from about 80,000 writes a second.
+  But on these machines an owner with TLS is slow at 67,000 to 80,000 writes a second.
