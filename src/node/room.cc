@@ -76,8 +76,10 @@ void RoomWatch::Complete(NodeReport& report) {
   report.load.disk_free_bytes = fuller.free_bytes;
   report.load.disk_full = node_.disk.full;
   if (role_.holder() != nullptr && space_.total_bytes > 0) {
-    const bool jammed = node_.disk.full && role_.holder()->room().jammed();
-    report.deep.room_bytes = std::max<uint64_t>(jammed ? 0 : deep::RoomForFiles(space_, node_.settings, Held()), 1);
+    const deep::DiskRoom& room = role_.holder()->room();
+    const bool jammed = node_.disk.full && room.jammed();
+    report.deep.room_bytes =
+        std::max<uint64_t>(jammed ? 0 : deep::RoomForFiles(room.measured(), node_.settings, Held()), 1);
   }
   if (role_.holder() == nullptr || !node_.disk.full) return;
   const std::vector<ShardEntry>& shards = node_.map().shards;
@@ -97,6 +99,7 @@ void RoomWatch::Tick() {
 
 void RoomWatch::Measure() {
   measuring_ = true;
+  measuring_since_ = node_.runtime.Now();
   node_.runtime.Compute(
       Pool::kRead,
       [&disk = node_.runtime.disk(), &log_disk = node_.runtime.log_disk()] {
@@ -124,7 +127,8 @@ void RoomWatch::OnMeasured(const DiskSpace& space, const DiskSpace& log_space) {
   const uint64_t for_log = RoomForLog(log_space, segment);
   const uint64_t kept_from_files = RoomForLog(space, segment);
   const bool starved = role_.holder() != nullptr && role_.holder()->room().starved();
-  const bool full = StaysPastItsLine() || starved || wal.full();
+  const bool in_doubt = role_.holder() != nullptr && role_.holder()->room().ResizedSince(measuring_since_);
+  const bool full = (in_doubt ? node_.disk.full : StaysPastItsLine()) || starved || wal.full();
   if (std::exchange(node_.disk.full, full) != full) node_.control.ReportSoon();
   node_.disk.spent = log_space.free_bytes < for_log / 4 || space.free_bytes < kept_from_files / 4;
   node_.disk.free_bytes = space.free_bytes;
@@ -172,8 +176,7 @@ uint64_t RoomWatch::KeptByWriteNode() const {
 bool RoomWatch::FullWithout(uint64_t bytes) const {
   const DiskSpace space{space_.total_bytes, space_.free_bytes - std::min(space_.free_bytes, bytes)};
   if (role_.holder() == nullptr) return space.free_bytes <= KeptByWriteNode();
-  const deep::Holdings held = Held();
-  return held.bytes >= deep::RoomForFiles(space, node_.settings, held);
+  return deep::RoomLeft(space, node_.settings, Held()) == 0;
 }
 
 bool RoomWatch::LogFullWithout(uint64_t bytes) const {
