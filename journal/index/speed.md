@@ -22,6 +22,7 @@ These are the [journal](../README.md)'s pages on the cost of requests, overload,
 | [Using the cores of a machine](../cores-of-a-machine.md) | decision | current |
 | [How many shards a new cluster gets](../default-shards.md) | decision | current |
 | [Disk and network: how to issue I/O, and what to compress](../disk-and-network.md) | decision | current |
+| [Beats for a cluster whose links are long](../far-links.md) | decision | current |
 | [What is left of a write's cost on owners and backups](../flat-writes.md) | decision | current |
 | [Why seven write nodes stop short of 2 million writes a second](../full-loops.md) | decision | current |
 | [What a light load costs](../light-load.md) | decision | current |
@@ -37,6 +38,7 @@ These are the [journal](../README.md)'s pages on the cost of requests, overload,
 | [What grew with the cluster](../scaling.md) | decision | current |
 | [Reads in stages](../staged-reads.md) | decision | current |
 | [Staged writes](../staged-writes.md) | decision | current |
+| [The last microsecond of a write](../the-last-microsecond.md) | decision | current |
 | [What the top costs on the rollout mix](../top-cost.md) | decision | current |
 | [What a wide cluster pays for its beats](../wide-clusters.md) | decision | current |
 | [What is left in the cost and the tail of a write](../write-costs.md) | decision | current |

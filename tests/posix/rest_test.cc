@@ -24,9 +24,9 @@ class Stream final : EventLoop::Watcher {
   }
 
   Duration mean_gap() const { return (turns_.back() - began_) / kTurns; }
-  bool HasThreeTurnsWithin(Duration span) const {
-    return !std::equal(turns_.begin() + 2, turns_.end(), turns_.begin(),
-                       [span](Instant third, Instant first) { return third - first >= span; });
+  bool HasFiveTurnsWithin(Duration span) const {
+    return !std::equal(turns_.begin() + 4, turns_.end(), turns_.begin(),
+                       [span](Instant fifth, Instant first) { return fifth - first >= span; });
   }
 
  private:
@@ -47,8 +47,8 @@ TEST(Rests, AreWholeWhileManyDescriptorsAreReady) { EXPECT_GE(Stream(8).mean_gap
 TEST(Rests, AreShortWhileFewAre) {
   const Stream stream(1);
   EXPECT_GE(stream.mean_gap(), 400us);
-  // One short gap may only follow a late turn.
-  EXPECT_TRUE(stream.HasThreeTurnsWithin(1ms));
+  // Whole rests would leave at most one of their four gaps short, after a late turn.
+  EXPECT_TRUE(stream.HasFiveTurnsWithin(3ms));
 }
 
 }  // namespace

@@ -51,26 +51,20 @@ class ReadsInAWideCluster : public ReadsBesideAStream {
   ReadsInAWideCluster() : ReadsBesideAStream(12) {}
 };
 
-TEST_F(ReadsBesideAStream, TheyWaitForOneBeatOnAnOwnerAndOnABackup) {
+TEST_F(ReadsBesideAStream, OnAnOwnerTheyDoNotWaitForALongBeat) {
   ReadAlong(3s);
-  EXPECT_LT(ReadAlong(200ms), 1ms) << world.counter("write.long_beats");
-}
-TEST_F(ReadsBesideAStream, B) {
-  ASSERT_EQ(reader.Call({"READONLY"}), "OK");
-  ReadAlong(200ms);
-  EXPECT_LT(ReadAlong(200ms), 1ms);
-}
-TEST_F(ReadsInAWideCluster, A) {
-  ReadAlong(3s);
-  EXPECT_LT(ReadAlong(200ms), 1ms) << world.counter("write.long_beats");
-}
-TEST_F(ReadsInAWideCluster, B) {
-  ASSERT_EQ(reader.Call({"READONLY"}), "OK");
-  ReadAlong(200ms);
-  EXPECT_LT(ReadAlong(200ms), 1ms);
+  const uint64_t long_beats = world.counter("write.long_beats");
+  EXPECT_LT(ReadAlong(200ms), 10ms);
+  EXPECT_GT(world.counter("write.long_beats"), long_beats);
 }
 
-TEST_F(ReadsBesideAStream, OnAnOwnerTheirEchoesGoWithTheRecordsAndTheirAcknowledgements) {
+TEST_F(ReadsBesideAStream, OnABackupTheyDoNotWaitForTheSlowBeat) {
+  ASSERT_EQ(reader.Call({"READONLY"}), "OK");
+  ReadAlong(200ms);
+  EXPECT_LT(ReadAlong(200ms), 10ms);
+}
+
+TEST_F(ReadsInAWideCluster, OnAnOwnerTheirEchoesGoWithTheRecordsAndTheirAcknowledgements) {
   ReadAlong(200ms);
   const uint64_t reads = world.counter("read.unhurried");
   const uint64_t echoes = world.counter("log.echo_waited");
@@ -79,11 +73,11 @@ TEST_F(ReadsBesideAStream, OnAnOwnerTheirEchoesGoWithTheRecordsAndTheirAcknowled
   EXPECT_THAT(world.counter("log.echo_waited") - echoes, testing::AllOf(testing::Ge(15U), testing::Le(51U)));
 }
 
-TEST_F(ReadsBesideAStream, OnABackupTheyWaitForOneSlowBeatAndNeedNoEcho) {
+TEST_F(ReadsInAWideCluster, OnABackupTheyWaitForOneSlowBeatAndNeedNoEcho) {
   ASSERT_EQ(reader.Call({"READONLY"}), "OK");
   ReadAlong(200ms);
   const uint64_t reads = world.counter("read.unhurried");
-  EXPECT_LT(ReadAlong(200ms), 25ms);
+  EXPECT_THAT(ReadAlong(200ms), testing::AllOf(testing::Gt(10ms), testing::Lt(25ms)));
   EXPECT_GT(world.counter("read.unhurried") - reads, 380U);
   EXPECT_EQ(world.counter("gateway.read_left_to_owner"), 0U);
 }

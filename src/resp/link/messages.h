@@ -86,7 +86,7 @@ enum Flag : uint8_t {
   kNeverApplied = 64,  // Of the refusal of such a write: no earlier sending was applied, or can be.
   kOffBeat = 128,      // Of the reply to a write: its node does not now hold a thin stream of writes until the beat.
 };
-// Of a read, as in ReadMode. Older nodes ignore it.
+// Of a read, as in ReadMode. A write with it may wait for kFarBeat. Older nodes ignore it.
 inline constexpr uint8_t kUnhurried = 128;
 // Of a request: its reply may briefly wait for those before it. Older nodes ignore it.
 inline constexpr uint8_t kCanWait = 64;
@@ -115,6 +115,16 @@ struct Header {
   uint64_t number = 0;
 };
 static_assert(sizeof(Header) == 32);
+
+// Copies it field by field. A wider read of fields that were just set would wait for every earlier store.
+[[gnu::always_inline]] inline void PutHeader(const Header& header, char* to) {
+  const auto put = [&to](const auto... fields) {
+    ((std::memcpy(to, &fields, sizeof(fields)), to += sizeof(fields)), ...);
+  };
+  const auto& [kind, flags, room, code, size, client, sequence, slot, mark, number] = header;
+  static_assert(std::has_unique_object_representations_v<Header>);
+  put(kind, flags, room, code, size, client, sequence, slot, mark, number);
+}
 
 // The epoch by which a write was routed, and that node's time before it was sent, when its reply first failed to come.
 struct FirstSent {
