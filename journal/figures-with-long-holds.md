@@ -12,7 +12,7 @@ The first timed e2117058 against c55ce9a6, from `make package`, and a plain buil
 at the same time. The second timed the package of 19490950. The newest program made all the load. Every answer was
 checked, and the keys were read back.
 
-[The driver](patches/release-figures.patch) loads 5 million keys, finds a rate with four probes of 2 s, and holds it for
+The driver, which `compare.py --best` has since replaced, loads 5 million keys, finds a rate with four probes of 2 s, and holds it for
 36 s. With 256 shards a miss is followed by a hold at 0.8 of that rate. So it does not find the best rate for a long hold.
 Valkey 9.1 ran for 7 s in a closed loop. Rates and "per core" are in thousands, and times in ms.
 
@@ -49,6 +49,8 @@ Debt is the write nodes', in MiB. Merge debt was at most 4 MiB at either end of 
 | | 2 | 375 | 56 | 28.7 | | 10 | 14; 15; 31 | 689 to 778 |
 | | 3 | 393 | 57 | 40 | | 12 | 21; 21; 61 | 697 to 796 |
 
+One more benchmark held both programs at a fixed 600,000 a second, for four rounds on a noisy host. Neither kept 25 ms.
+
 | Closed loops | Per core | Rate | Write p99 |
 |---|---|---|---|
 | 19490950, 256 | 195, 210, 223 | 1,005, 1,053, 1,082 | 29, 28, 27 |
@@ -61,7 +63,7 @@ Debt is the write nodes', in MiB. Merge debt was at most 4 MiB at either end of 
 | Valkey beside those | 115, 118, 116 | 1,168, 1,177, 1,168 | 240, 254, 205 |
 
 The long tail may have grown. From 635,000 to 709,000 a second the new programs had 24, 41, 41, 42 and 49 ms, and the old
-one 23, 27 and 38. The cause was not traced. With 1,024 shards the new program was not below 0.5.0's rate in its two good
+one 23, 27 and 38. [The cause](slow-seconds.md) was traced later. With 1,024 shards the new program was not below 0.5.0's rate in its two good
 rounds, but the search is too ill-conditioned to settle that.
 
 ## Where the time goes
@@ -94,6 +96,6 @@ These are µs for a write. The roofline of 3.7 is reasoned, for 600,000 a second
 
 - **`history`.** With its usual 384 connections of depth 300, Valkey made 9 per core for 28 s, at a p99 of 5 s. With 96 of
   depth 100 it made the figures above. So depth explains much of the earlier elevenfold, and Valkey's best is not known.
-  Tercet began at over 500,000 a second and fell to about 200,000, at a p99 of 129 to 166 ms. We did not trace that.
+  Tercet began at over 500,000 a second and fell to about 200,000, at a p99 of 129 to 166 ms. [That is the disk](slow-seconds.md#the-trace).
 - **Cold reads** ran for 2 s each, with `cache_bytes=256MiB`. The backups served none, yet took up to 2.8, 5.2 and 15 µs of
   those costs, so merging had probably not ended. Valkey reads from memory, with `MGET` for `PREFIX`.

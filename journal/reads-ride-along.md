@@ -46,6 +46,8 @@ trials at 500,000 writes a second.
 
 ## The price
 
+Only clusters of 16 nodes or more still pay this. In smaller ones, reads [wait for one beat](slow-seconds.md#options).
+
 | Median and p99, ms | Before | After |
 |---|---|---|
 | A pipelined read on an owner | 10; 17 | 15; 29 |

@@ -89,7 +89,7 @@ They pass now that small flushes keep their order, which gain nothing by the sor
 
 - **Long holds miss the p99.** In 37 s at 750,000 a second, most seconds after the first had 26 to 55 ms, and two had
   about 150. In a run of 45 s on a noisier machine, the worst seconds had log syncs of 30 to 70 ms in bursts. All nodes
-  shared that disk with hand-offs and merges, but we did not show that those were the cause.
+  shared that disk with hand-offs and merges, but [those were not the cause](slow-seconds.md).
 - **Two million writes a second on 16 cores** was not held. Seven write nodes took 1.95 million for 8 s, with a backlog.
 - **4,096 shards** were not timed again. Their loops were full at 400,000 a second.
 - **`INCR`** takes 4.2 µs on the write nodes, of which a third is its way through the shard's queue.

@@ -36,6 +36,7 @@ These are the [journal](../README.md)'s pages on the cost of requests, overload,
 | [Reads ride on the packets of the log](../reads-ride-along.md) | decision | current |
 | [What a write costs on its owner, and what was tried](../request-path-cost.md) | decision | current |
 | [What grew with the cluster](../scaling.md) | decision | current |
+| [Where the slow seconds of a long hold come from](../slow-seconds.md) | decision | current |
 | [Reads in stages](../staged-reads.md) | decision | current |
 | [Staged writes](../staged-writes.md) | decision | current |
 | [The last microsecond of a write](../the-last-microsecond.md) | decision | current |

@@ -46,7 +46,6 @@ Begin a new patch with a line such as `Base: 016d6a7b. Result: No gain.`, and na
 | [reads-at-a-beat](reads-at-a-beat.patch) | 737470ab | No gain beyond the noise, and reads took 1 ms longer. | [What packets cost in the rollout mix](../packets.md); [Reads in stages](../staged-reads.md) |
 | [reclaim-model](reclaim-model.patch) | f571137c | A model of the ways to reclaim value files. | [What overwrites of large values cost](../large-values.md) |
 | [refuse-under-a-lost-table](refuse-under-a-lost-table.patch) | 2cd7f7f6 | An unfinished attempt to refuse reads beneath a lost table. | [R4. One lost value brought hundreds of other keys' old values back](../bugs/R4-one-lost-value-brought-old-values-back.md) |
-| [release-figures](release-figures.patch) | 19490950 | The driver of the figures with long holds. | [The figures of 0.6.0, with long holds](../figures-with-long-holds.md) |
 | [removed-fences](removed-fences.patch) | a166cc32 | Removes each fence in turn, to test the checker. | [The checker of commits](../commit-checker.md) |
 | [resting-fetches](resting-fetches.patch) | c5431c1 | A trial of pacing a new member's fetches. Not kept. | [Filling a new backup under load](../catch-up.md) |
 | [rows-lend-too](rows-lend-too.patch) | a1d51116 | Gained nothing. | [U3. With thousands of shards, a merge node passed the formula for memory](../bugs/U3-many-shards-pass-the-memory-formula.md) |
@@ -65,4 +64,5 @@ Begin a new patch with a line such as `Base: 016d6a7b. Result: No gain.`, and na
 | [write-back-top](write-back-top.patch) | e9fdb89 | A trial of writing the top's files back in pieces. | [Why slots paused](../pauses.md) |
 | [write-cost-trials](write-cost-trials.patch) | 4ec383a4 | The programs of three small trials. | [What is left in the cost and the tail of a write](../write-costs.md) |
 | [write-pacing-trials](write-pacing-trials.patch) | 14a8b98d | One buffer for a frame's records gained nothing, and racing both members gained a tenth of the latency only under heavy noise. | [What is left of a write's cost on owners and backups](../flat-writes.md); [Where a write waits on noisy links](../noisy-links.md) |
+| [write-path-trace](write-path-trace.patch) | 25b376b1 | A trace of the write path, with rules that can be switched under load. | [Where the slow seconds of a long hold come from](../slow-seconds.md) |
 | [zstd-values](zstd-values.patch) | afcd3b3a | A quarter to a half fewer bytes for more CPU, and its p99 is not settled. | [zstd for large values](../zstd.md) |
