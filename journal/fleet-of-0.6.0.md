@@ -230,4 +230,5 @@ Run 3 left five suspects, and each was reproduced on one machine or a small clus
 [holders that moved files to no purpose](bugs/RM1-moves-filled-the-holders-disks.md), the wave of merges, dials that gave
 up in a queue of TLS handshakes, a judge that relieved more than the others could take, and a load generator that dialled its
 gateway a hundred times a second. With those mended, does the brief's run pass with TLS, added nodes and a power cut? The
-holders and their disks are those of run 3. One machine can't answer that, for the reasons of run 2.
+holders have the disks of run 3, with six more backups, since 42 have no room for the copies of one that is lost.
+One machine can't answer that, for the reasons of run 2.
