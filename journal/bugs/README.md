@@ -17,6 +17,7 @@ Each page says what was tried, or that nothing was. The [README](../../docs/know
 | R75 | [Random seeds missed some planted faults](R75-faults-that-only-scripts-catch.md) |
 | K37 | [A restore can't go on once its second has expired](K37-a-restore-outlasted-its-second.md) |
 | FW1, FW2 | [Frameworks that hide a refusal](FW1-FW2-frameworks-that-hide-a-refusal.md) |
+| TF3 | [Two clusters gave their bases one name](TF3-two-clusters-gave-their-bases-one-name.md) |
 | V10 | [A frozen node is found late](V9-V10-the-price-of-calm-under-overload.md) |
 | XC1 | [Quick hand-offs outran a backup](XC1-quick-hand-offs-outran-a-backup.md) |
 

@@ -26,7 +26,7 @@ No second from where they parted is then offered. The backup that sweeps the arc
 **Tried by another model,** with two real clusters side by side on one folder.
 
 - Of ten pairs, eight both wrote, and readers refused the latest second each time. In the other two the later one started 2 or 3 s behind, and stopped by itself.
-- In three of the eight, the `--at` that the refusal advised came after the parting, and twice it had shards of both. Idle clusters that start in the same second give their first bases the same names, so one replaces the other. The loser's audit then begins a second chain, and we took the later of the two chains' starts for the parting. It is now the last second that both chains go on from. Until that audit, 4 s later, a shard has only one chain, and no fork shows.
+- In three of the eight, the `--at` that the refusal advised came after the parting, and twice it had shards of both. Idle clusters that start in the same second give their first bases the same names, so one replaces the other. The loser's audit then begins a second chain, and we took the later of the two chains' starts for the parting. It is now the last second that both chains go on from. Until that audit, 4 s later, a shard has only one chain, and [no fork shows](TF3-two-clusters-gave-their-bases-one-name.md).
 - No sound archive was refused, in three returns to the same images, after kills and pauses, or in the archive's simulated tests with other seeds. Only reasoned: the second rule could err before format 5, if the clocks are set back while a chain's first base is being written.
 
 **Tests.** `TwoHistoriesInTwoChains.*`, with nine pairs of loads. All fail without the fix, but none needs the second rule. `FindFork.*` does.
