@@ -6,7 +6,6 @@
 namespace tercet::whole::gateway_lost_connection_test {
 namespace {
 
-using testing::Each;
 using testing::ElementsAre;
 using testing::StartsWith;
 using Pipeline = std::vector<probe::Command>;
