@@ -17,7 +17,6 @@ Each page says what was tried, or that nothing was. The [README](../../docs/know
 | R75 | [Random seeds missed some planted faults](R75-faults-that-only-scripts-catch.md) |
 | K37 | [A restore can't go on once its second has expired](K37-a-restore-outlasted-its-second.md) |
 | FW1, FW2 | [Frameworks that hide a refusal](FW1-FW2-frameworks-that-hide-a-refusal.md) |
-| TF3 | [Two clusters gave their bases one name](TF3-two-clusters-gave-their-bases-one-name.md) |
 | V10 | [A frozen node is found late](V9-V10-the-price-of-calm-under-overload.md) |
 | XC1 | [Quick hand-offs outran a backup](XC1-quick-hand-offs-outran-a-backup.md) |
 
@@ -350,6 +349,7 @@ Many of these pages end with a narrower case that is left.
 | TP2 | [With many shards, deletions freed a full disk far too late](TP2-many-shards-kept-a-full-disk-full.md) |
 | TP3 | [Deletions left a full backup no room for their own merges](TP3-deletions-left-no-room-for-their-merges.md) |
 | TF2 | [Two histories in two chains went unnoticed](TF2-two-histories-in-two-chains.md) |
+| TF3 | [Two clusters gave their bases one name](TF3-two-clusters-gave-their-bases-one-name.md) |
 | U1 | [A backup that restarted under load was called sick, and its files moved](U1-a-restarted-backup-is-called-sick.md) |
 | US1 | [A gateway's question waited for a node that had died](US1-a-question-waited-for-a-dead-node.md) |
 | US2 | [A change of the secret stopped a standby](US2-a-new-secret-stopped-a-standby.md) |

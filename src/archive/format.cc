@@ -59,7 +59,9 @@ std::string Ban::Path(ShardId shard) const {
   return fmt::format("{}/{}{:016x}-{:016x}", FilesFolder(shard), kBanPrefix, first, last);
 }
 
-std::string BaseInfo::Path() const { return NameOf<3>(BasesFolder(shard), {version, archived, from}); }
+std::string BaseInfo::Path() const {
+  return NameOf<3>(BasesFolder(shard), {version, archived, named_by_chain ? chain.id : from});
+}
 
 PromotionFence PromotionFence::Parse(std::string_view path) {
   path.remove_prefix(std::min(path.size(), std::string_view(kFencePrefix).size()));

@@ -122,6 +122,8 @@ struct BaseInfo {
   uint64_t every_ms = 0;  // When the next was due. Zero if it was taken only for a snapshot.
   LogIndex archived = 0;  // How far the place had the log. It orders the bases of one version without a clock.
   Epoch epoch;            // As in Position, for `archived`.
+  // Its name ends in its chain's id, and not in `from`, which a copy of the cluster may arrive at too.
+  bool named_by_chain = false;
 
   std::string Path() const;
 };

@@ -36,4 +36,7 @@ inline constexpr Feature kSharedSnapshotChecks{5};
 // A batch names the keys that a write found as it wanted them. The seconds of such a log all have their era.
 inline constexpr Feature kNoOps{5};
 
+// Bases of different chains never have one name.
+inline constexpr Feature kBasesNamedByChain{5};
+
 }  // namespace tercet::features

@@ -48,49 +48,6 @@ TEST(KnownFeed, TwoChainsHaveOneDigest) {
   Promised(given.number() != archived.number(), "the id does not tell the chains apart, so its reader gets no gap");
 }
 
-class KnownArchiveOfACopy : public Script {
- protected:
-  KnownArchiveOfACopy() : Script({.shards = 2}) {}
-};
-
-// The two run in turn here, over the same seconds. Side by side, their first bases can have one name.
-TEST_F(KnownArchiveOfACopy, EachHasReplacedSomeOfTheOthersFirstBases) {
-  ArchiveOperator archive(cluster);
-  ASSERT_TRUE(Succeeded(archive.Start()));
-  std::vector<std::string> hosts = cluster.Nodes();
-  hosts.insert(hosts.end(), cluster.controllers().begin(), cluster.controllers().end());
-  const sim::FakeEtcd::Image etcd = cluster.etcd().Snapshot();
-  std::map<std::string, sim::DiskImage> disks;
-  for (const std::string& name : hosts) cluster.host(name).CutPower();
-  for (const std::string& name : hosts) disks[name] = cluster.host(name).drive().Save();
-  const sim::DiskImage shared = archive.drive().Save();
-  sim::DiskImage both;
-  world.RunFor(400s);
-  const Instant began = world.Now();
-  for (const ShardId replaced : {0, 1}) {
-    cluster.commits().ExcuseForks();
-    cluster.etcd().RollBack(etcd);
-    archive.drive().Restore(shared);
-    for (const std::string& name : hosts) {
-      cluster.host(name).drive().Restore(disks.at(name));
-      cluster.host(name).SetWallClockError(began - world.Now());
-      Start(name);
-    }
-    for (const ShardId shard : {0, 1}) Put(cluster.TagIn(shard), replaced == 0 ? "of the copy" : "of the original");
-    world.RunFor(15s);
-    for (const std::string& name : hosts) cluster.host(name).CutPower();
-    sim::DiskImage own = archive.drive().Save();
-    const auto is_replaced = [&](const auto& file) { return file.first.starts_with(archive::BasesFolder(replaced)); };
-    if (Triggered()) std::erase_if(own.files, is_replaced);
-    own.files.merge(both.files);
-    both = own;
-  }
-  archive.drive().Restore(both);
-  const auto rows = archive.Export(std::nullopt);
-  Promised(!rows || rows->at(cluster.TagIn(0)).value.view() == rows->at(cluster.TagIn(1)).value.view(),
-           "the latest second has shards of both clusters");
-}
-
 class KnownArchivePowerCut : public Script {
  protected:
   KnownArchivePowerCut() : Script({.writes = 3}) {}

@@ -14,11 +14,6 @@ def test_a_feeds_id_tells_any_two_chains_apart():
     simulate_with_control("TwoChainsHaveOneDigest")
 
 
-@known("TF3", seconds=3, strict=True)
-def test_no_export_mixes_a_copy_and_the_original_that_replaced_each_others_bases():
-    simulate_with_control("EachHasReplacedSomeOfTheOthersFirstBases")
-
-
 @known("UK1", seconds=3, strict=True)
 def test_a_power_cut_leaves_no_hole_though_one_node_returns_late():
     simulate_with_control("ANodeReturnsTenSecondsAfterTheOthers")

@@ -258,6 +258,34 @@ TEST(FindFork, GivesTheLastSecondThatBothChainsGoOnFrom) {
             10 * kSecondMs);
 }
 
+// They run in turn here, over the same seconds. Of two objects with one name, either may be the one that stays.
+TEST_F(ArchiveHistory, TwoClustersThatBeginChainsInOneSecondReplaceNoneOfEachOthersBases) {
+  ASSERT_TRUE(Succeeded(archive.Start()));
+  const ColdCopy copy = StopAndCopy();
+  const sim::DiskImage fork = archive.drive().Save();
+  world.RunFor(400s);
+  const Instant began = world.Now();
+  std::vector<sim::DiskImage> written;
+  for (const char* value : {"trial", "real"}) {
+    for (const auto& [name, disk] : copy.disks) cluster.host(name).SetWallClockError(began - world.Now());
+    archive.drive().Restore(fork);
+    StartFrom(copy);
+    world.RunFor(15s);
+    PutAll(value);
+    world.RunFor(3s);
+    StopAndCopy();
+    written.push_back(archive.drive().Save());
+  }
+  for (const auto& [path, bytes] : written[0].files) {
+    if (path.starts_with("bases/") && !fork.files.contains(path)) {
+      EXPECT_FALSE(written[1].files.contains(path)) << path;
+    }
+  }
+  written[1].files.merge(written[0].files);
+  archive.drive().Restore(written[1]);
+  EXPECT_THAT(Latest(), HasSubstr("two histories"));
+}
+
 // The writes of the copy and of the original, and for how long each was off. After 400 s each begins a chain.
 class FeedOfTwoHistories : public ArchiveHistory, public testing::WithParamInterface<std::tuple<int, int, int>> {};
 INSTANTIATE_TEST_SUITE_P(With, FeedOfTwoHistories,

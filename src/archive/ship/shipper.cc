@@ -344,7 +344,9 @@ void Shipper::PublishBases() {
   for (auto& [shard, base] : uploaded_) {
     const auto info = WriterOf(shard, base.info.chain.id)->Complete(base.info, parts_.order.base_every_ms);
     if (!info) continue;
-    base.info = infos.emplace_back(*info);
+    base.info = *info;
+    base.info.named_by_chain = features::kBasesNamedByChain.In(parts_.version());
+    infos.push_back(base.info);
     base.awaits_mark = true;
     bases.push_back(base);
   }
