@@ -5,7 +5,7 @@ Area: speed. Kind: decision. State: current.
 ## The problem
 
 A write of the rollout mix [costs 4.9 to 5.2 µs](figures-with-long-holds.md), and twice Valkey needs about 4.1. We looked
-for that microsecond, and **found about 0.15 of it.** The rest is in no one place.
+for that microsecond, and **found about 0.1 of it.** The rest is in no one place.
 
 ## Where the time goes
 
@@ -58,10 +58,24 @@ values keep the library, since their bytes last.
 
 ## Figures
 
-On a machine with 32 AMD EPYC vCPUs and nothing else, three clusters ran side by side, each at 650,000 writes a second
-for 20 s, with plain builds and their data in memory. That was too much for it: a write cost 8 µs, and the p99s were 70
-to over 700 ms. So only the differences within a run mean anything. A gateway's cost went by how many threads it had
-packed, and varied by a quarter between twins.
+Builds with the package's profile and link-time optimization ran side by side, on a machine with 32 AMD EPYC vCPUs and
+nothing else. Each cluster took 650,000 writes a second for 16 s, after 12 s of warming, with its data in memory. Every
+answer was checked, and one meter in fifty read back. The two slow each other, so these are no figures for one cluster,
+which was not timed again. Nor were the two run in turns, where runs differ by far more than the gain.
+
+| µs a write | Run 1 | Run 2 | Run 3 | Run 4 | Run 5 | Run 6 |
+|---|---|---|---|---|---|---|
+| All roles, before (3a5cd3eb) | 8.91 | 6.06 | 7.01 | 7.68 | 6.31 | 6.26 |
+| After (c140fbbc) | 8.87 | 5.98 | 6.87 | 7.50 | 6.20 | 6.21 |
+| Write nodes, before | 4.12 | 2.77 | 3.25 | 3.56 | 2.91 | 2.85 |
+| After | 4.14 | 2.70 | 3.14 | 3.45 | 2.79 | 2.80 |
+| Write p99 in ms, before; after | 28; 29 | 21; 21 | 26; 24 | 27; 26 | 22; 22 | 22; 22 |
+
+**That is 0.5 to 2.3% of a write, so twice Valkey is still missed.**
+
+An earlier benchmark on such a machine had three clusters side by side, for 20 s and with plain builds. That was too
+much for it: a write cost 8 µs, and the p99s were 67 to over 700 ms. So only the differences within a run mean
+anything. The gateways differed by up to a third within a run, probably by how many threads each had packed.
 
 | Write nodes; backups, µs a write | Run 1 | Run 2 | Run 3 |
 |---|---|---|---|
