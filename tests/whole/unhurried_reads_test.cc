@@ -5,15 +5,15 @@
 namespace tercet::whole::unhurried_reads_test {
 namespace {
 
-Shape Roomy() {
-  Shape shape{.shards = 4, .writes = 2, .merges = 1, .backups = 2};
+Shape Roomy(uint32_t merges) {
+  Shape shape{.shards = 4, .writes = 2, .merges = merges, .backups = 2};
   shape.settings.memtable_bytes = 8 * kMiB;
   return shape;
 }
 
 class ReadsBesideAStream : public GatewayScript {
  protected:
-  ReadsBesideAStream() : GatewayScript(Roomy()) {}
+  explicit ReadsBesideAStream(uint32_t merges = 1) : GatewayScript(Roomy(merges)) {}
 
   // Writes 100,000 keys a second, and runs `each` every half millisecond. The value of "k" counts those steps.
   void Stream(Duration length, const std::function<void()>& each) {
@@ -45,7 +45,26 @@ class ReadsBesideAStream : public GatewayScript {
   uint64_t steps = 0;
 };
 
-TEST_F(ReadsBesideAStream, OnAnOwnerTheirEchoesGoWithTheRecordsAndTheirAcknowledgements) {
+// It has 16 nodes.
+class ReadsInAWideCluster : public ReadsBesideAStream {
+ protected:
+  ReadsInAWideCluster() : ReadsBesideAStream(12) {}
+};
+
+TEST_F(ReadsBesideAStream, OnAnOwnerTheyDoNotWaitForALongBeat) {
+  ReadAlong(3s);
+  const uint64_t long_beats = world.counter("write.long_beats");
+  EXPECT_LT(ReadAlong(200ms), 10ms);
+  EXPECT_GT(world.counter("write.long_beats"), long_beats);
+}
+
+TEST_F(ReadsBesideAStream, OnABackupTheyDoNotWaitForTheSlowBeat) {
+  ASSERT_EQ(reader.Call({"READONLY"}), "OK");
+  ReadAlong(200ms);
+  EXPECT_LT(ReadAlong(200ms), 10ms);
+}
+
+TEST_F(ReadsInAWideCluster, OnAnOwnerTheirEchoesGoWithTheRecordsAndTheirAcknowledgements) {
   ReadAlong(200ms);
   const uint64_t reads = world.counter("read.unhurried");
   const uint64_t echoes = world.counter("log.echo_waited");
@@ -54,11 +73,11 @@ TEST_F(ReadsBesideAStream, OnAnOwnerTheirEchoesGoWithTheRecordsAndTheirAcknowled
   EXPECT_THAT(world.counter("log.echo_waited") - echoes, testing::AllOf(testing::Ge(15U), testing::Le(51U)));
 }
 
-TEST_F(ReadsBesideAStream, OnABackupTheyWaitForOneSlowBeatAndNeedNoEcho) {
+TEST_F(ReadsInAWideCluster, OnABackupTheyWaitForOneSlowBeatAndNeedNoEcho) {
   ASSERT_EQ(reader.Call({"READONLY"}), "OK");
   ReadAlong(200ms);
   const uint64_t reads = world.counter("read.unhurried");
-  EXPECT_LT(ReadAlong(200ms), 25ms);
+  EXPECT_THAT(ReadAlong(200ms), testing::AllOf(testing::Gt(10ms), testing::Lt(25ms)));
   EXPECT_GT(world.counter("read.unhurried") - reads, 380U);
   EXPECT_EQ(world.counter("gateway.read_left_to_owner"), 0U);
 }
