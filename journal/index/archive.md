@@ -37,7 +37,6 @@ These are the [journal](../README.md)'s pages on snapshots, restores and second 
 | [FA1: Two standbys of one source both opened](../bugs/FA1-two-standbys-both-opened.md) | fixed in part |
 | [K37: A restore can't go on once its second has expired](../bugs/K37-a-restore-outlasted-its-second.md) | open |
 | [TF1: The feed could miss changes in silence](../bugs/TF1-silent-misses-of-the-feed.md) | fixed in part |
-| [TF3: Two clusters gave their bases one name](../bugs/TF3-two-clusters-gave-their-bases-one-name.md) | open |
 | [UK1: A power cut broke the archive's chains](../bugs/UK1-a-power-cut-broke-the-archives-chains.md) | fixed in part |
 | [ZA4: A step back that begins no era can mix a second, or end the archive's seconds](../bugs/ZA4-steps-that-begin-no-era.md) | fixed in part |
 
@@ -93,6 +92,7 @@ These are the [journal](../README.md)'s pages on snapshots, restores and second 
 | [SV4. While a shard lagged, the base of an abandoned chain let the last readable second expire](../bugs/SV4-a-rival-base-let-the-last-second-expire.md) |
 | [SW9: a lagging shard left the archive with no second to read](../bugs/SW9-a-lagging-shard-left-no-second-to-read.md) |
 | [TF2: Two histories in two chains went unnoticed](../bugs/TF2-two-histories-in-two-chains.md) |
+| [TF3: Two clusters gave their bases one name](../bugs/TF3-two-clusters-gave-their-bases-one-name.md) |
 | [TO1: A backup that woke late set the archive's end back](../bugs/TO1-a-woken-backup-set-the-archive-back.md) |
 | [TO10: `snapshot verify` called a vanished place sound](../bugs/TO10-verify-called-a-vanished-place-sound.md) |
 | [TO12: A salvaged standby passed for whole](../bugs/TO12-a-salvaged-standby-passed-for-whole.md) |
