@@ -7,6 +7,10 @@ Area: speed. Kind: decision. State: current.
 A write of the rollout mix [costs 4.9 to 5.2 µs](figures-with-long-holds.md), and twice Valkey needs about 4.1. We looked
 for that microsecond, and **found about 0.1 of it.** The rest is in no one place.
 
+Of the two changes below, only the second is in the program. The first is [a patch](patches/skimming-lz4.patch): an LZ4 encoder
+of our own, whose mistakes would damage every copy in silence, is too dear for 1% on values like the generator's. The figures
+here include it.
+
 ## Where the time goes
 
 These are nanoseconds a write, by whole call stacks, before the changes. It is one local trial of 10 s on a busy machine:

@@ -3,8 +3,6 @@
 #define LZ4_STATIC_LINKING_ONLY
 #include <lz4.h>
 
-#include "base/skim.h"
-
 namespace tercet {
 namespace {
 
@@ -25,23 +23,6 @@ Compressor::Compressor() : state_(sizeof(LZ4_stream_t) / sizeof(uint64_t)) {
 }
 
 size_t Compressor::Compress(std::string_view raw, char* out) {
-  constexpr uint64_t kInputsForEachTrial = 64;
-  constexpr uint64_t kTrialsRemembered = 8;
-  constexpr uint64_t kBytesForEachLost = 32;
-  if (raw.size() > kMostSkimmedBytes) return CompressClosely(raw, out);
-  if (++inputs_ % kInputsForEachTrial != 0) {
-    const bool skims = skimmed_bytes_ < close_bytes_ + close_bytes_ / kBytesForEachLost;
-    return skims ? IfWorthIt(Skim(raw, out), raw.size()) : CompressClosely(raw, out);
-  }
-  const auto note = [&raw](uint64_t& recent, size_t used) {
-    recent += (used != 0 ? used : raw.size()) - recent / kTrialsRemembered;
-    return used;
-  };
-  note(skimmed_bytes_, IfWorthIt(Skim(raw, out), raw.size()));
-  return note(close_bytes_, CompressClosely(raw, out));
-}
-
-size_t Compressor::CompressClosely(std::string_view raw, char* out) {
   // Telling the table's stale entries apart takes a branch that can't be foreseen. From here on, clearing costs less.
   constexpr size_t kLeastClearedBytes = 1200;
   if (raw.size() >= kLeastClearedBytes) LZ4_initStream(state_.data(), sizeof(LZ4_stream_t));

@@ -13,20 +13,13 @@ size_t Compress(std::string_view raw, char* out);
 size_t CompressionRoom(size_t raw_bytes);
 
 // As Compress, for many short inputs, each of which would cost less than clearing the table. Each output expands alone.
-// It tries Skim on a few of them, and uses that for the others while it loses next to nothing on this data.
 class Compressor {
  public:
   Compressor();
   size_t Compress(std::string_view raw, char* out);
 
  private:
-  size_t CompressClosely(std::string_view raw, char* out);
-
   std::vector<uint64_t> state_;
-  uint64_t inputs_ = 0;
-  // What the two ways made of the recent trials.
-  uint64_t close_bytes_ = 0;
-  uint64_t skimmed_bytes_ = 0;
 };
 
 // Safe on any input. Fails unless it fills `raw` exactly.
