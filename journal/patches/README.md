@@ -51,6 +51,7 @@ Begin a new patch with a line such as `Base: 016d6a7b. Result: No gain.`, and na
 | [rows-lend-too](rows-lend-too.patch) | a1d51116 | Gained nothing. | [U3. With thousands of shards, a merge node passed the formula for memory](../bugs/U3-many-shards-pass-the-memory-formula.md) |
 | [sender-thread](sender-thread.patch) | b27886e1 | A second thread for a full loop's output. Not kept. | [Why seven write nodes stop short of 2 million writes a second](../full-loops.md) |
 | [shed-files-that-never-come](shed-files-that-never-come.patch) | df4dc13e | A failed attempt to relieve a backup on a thin link. | [O52. A backup whose link is too thin for its files never sheds them](../bugs/O52-a-thin-backup-keeps-its-files.md) |
+| [skimming-lz4](skimming-lz4.patch) | 40626231 | Gains 1% on values like the generator's, and nothing on text. | [The last microsecond of a write](../the-last-microsecond.md) |
 | [spaced-sends](spaced-sends.patch) | 96433e8 | Saved sends, and no latency. | [What grew with the cluster](../scaling.md) |
 | [staged-index](staged-index.patch) | 6b1fd5ff | Took more CPU. | [What the top costs on the rollout mix](../top-cost.md) |
 | [stalls-hide-no-longer-one](stalls-hide-no-longer-one.patch) | e43c8d03 | No test fails without it. | [Tests that fail now and then](../tests-that-fail-now-and-then.md) |
