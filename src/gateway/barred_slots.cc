@@ -45,18 +45,20 @@ const Bytes* BarredSlots::Refuse(Slot slot, uint64_t replies, Instant now) {
 
 // Only its own slot is renewed, so that a client of many slots need never pause in all of them at once.
 const Bytes* BarredSlots::Renew(Slot slot, uint64_t replies, Instant now) {
-  Bar* cause = Holding(slot, now);
-  if (cause == nullptr) cause = Holding(kEverySlot, now);
+  Bar* own = Holding(slot, now);
+  Bar* cause = own != nullptr ? own : Holding(kEverySlot, now);
   if (cause == nullptr) return nullptr;
   if (heard_ > cause->cause && !Lingers(*cause, now)) {
     static const Bytes kReply(nullptr, kLeftOut);
     if (!cause->cause_heard_at) cause->cause_heard_at = now;
     if (now - std::max(*cause->cause_heard_at, overloaded_at_) >= kLongestRenewal) return &kReply;
   }
-  Bar& bar = bars_[slot];
-  if (&bar != cause) bar = {.error = cause->error, .cause = replies};
-  latest_ = bar.replies = replies;
-  return &bar.error;
+  if (cause != own) {
+    Bar bar{.error = cause->error, .cause = replies};
+    own = &bars_.insert_or_assign(slot, std::move(bar)).first->second;
+  }
+  latest_ = own->replies = replies;
+  return &own->error;
 }
 
 void BarredSlots::OnAnswered(uint64_t replies, Instant now) {
@@ -89,13 +91,14 @@ void BarredSlots::OnInput() {
 }
 
 void BarredSlots::Expire(Instant now) {
-  std::erase_if(bars_, [this, now](const auto& entry) { return !Holds(entry.second, now); });
+  erase_if(bars_, [this, now](const auto& entry) { return !Holds(entry.second, now); });
 }
 
 std::vector<ConnectionState::Barred> BarredSlots::Export() const {
   std::vector<ConnectionState::Barred> live;
   live.reserve(bars_.size());
   for (const auto& [slot, bar] : bars_) live.push_back({slot, std::string(bar.error.view())});
+  std::ranges::sort(live, {}, &ConnectionState::Barred::slot);
   return live;
 }
 

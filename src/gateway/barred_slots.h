@@ -1,6 +1,6 @@
 #pragma once
 
-#include <map>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <vector>
 
 #include "base/bytes.h"
@@ -94,7 +94,7 @@ class BarredSlots {
   Bar* Holding(Slot slot, Instant now);
   const Bytes* Renew(Slot slot, uint64_t replies, Instant now);
 
-  std::map<Slot, Bar> bars_;
+  boost::unordered_flat_map<Slot, Bar> bars_;  // An outage leaves one on every slot.
   Ring<Refusal> unanswered_;
   Ring<Pause> pauses_;  // Both fields rise, so there are no more than the commands that were read ahead.
   Bytes latest_error_;

@@ -9,6 +9,9 @@ namespace {
 
 // Values are made when they are sent, so this bounds the memory of a backlog.
 constexpr size_t kMaxQueuedBytes = 4 * kMiB;
+// A gateway refuses the writes behind a refused one until it sees their connection at rest, which a backlog never is.
+// So after an outage the connection reads all its replies, and then sends nothing for this long.
+constexpr Duration kRest = 100ms;
 
 }  // namespace
 
@@ -56,7 +59,7 @@ Connection::Connection(Runtime& runtime, const Options& options, Speaker& speake
 
 // A barrier blocks its connection, so a second pipeline would only wait behind it.
 bool Connection::HasRoom() const {
-  return greetings_due_ == 0 && !barrier_due_ && sent_.size() < options_.depth &&
+  return greetings_due_ == 0 && !barrier_due_ && !backs_off_ && sent_.size() < options_.depth &&
          stream_->queued_bytes() < kMaxQueuedBytes;
 }
 
@@ -67,6 +70,7 @@ void Connection::OfferRoom() {
 }
 
 bool Connection::Send(std::deque<Request*>& queue, std::string& scratch) {
+  if (backs_off_) return offered_ = false;
   const Instant now = runtime_.Now();
   if (sent_.empty()) heard_ = now;
   scratch.clear();
@@ -138,6 +142,8 @@ Result<> Connection::Take(wire::Reply reply, Instant now) {
   if (is_error && request.error.empty()) request.error = reply[0].text.empty() ? "ERR" : reply[0].text;
   if (--request.replies_due > 0) return {};
   sent_.pop_front();
+  backs_off_ |= options_.through_gateway && IsWrite(request.op) && request.error.starts_with("CLUSTERDOWN");
+  if (backs_off_ && sent_.empty()) Rest();
   if (request.error.starts_with("ASK ") && !barrier_due_ && wire::ParseMoved(request.error) == address_) {
     Repeat(request, now);
     return {};
@@ -149,6 +155,13 @@ Result<> Connection::Take(wire::Reply reply, Instant now) {
     owner_.OnAttemptEnd(request, now);
   }
   return {};
+}
+
+void Connection::Rest() {
+  runtime_.After(kRest, life_.Bind([this] {
+    backs_off_ = false;
+    OfferRoom();
+  }));
 }
 
 void Connection::Repeat(Request& request, Instant now) {

@@ -44,6 +44,7 @@ class Connection final : StreamHandler {
   void PassBarrier(wire::Reply reply, Instant now);
   bool HasRoom() const;
   void OfferRoom();
+  void Rest();
 
   Runtime& runtime_;
   const Options& options_;
@@ -59,6 +60,8 @@ class Connection final : StreamHandler {
   bool offered_ = false;
   Instant heard_;
   std::vector<wire::Token> tokens_;
+  bool backs_off_ = false;
+  Lifetime life_;
 };
 
 // Appends AUTH if there is a password, and returns how many commands that was.
