@@ -59,6 +59,21 @@ TEST_F(Loop, GoesOnWhileNobodyReadsItsLog) {
   EXPECT_LT(text.size(), 3'000'000U);
 }
 
+TEST_F(Loop, InAStreamOtherThreadsDoNotCutARestShort) {
+  runtime_->ExpectStream(1h);
+  std::vector<Instant> turns;
+  std::function<void()> next = [&] {
+    turns.push_back(runtime_->Now());
+    if (turns.size() == 300) return runtime_->Stop();
+    runtime_->Offload(
+        Pool::kRead, [] {}, next);
+  };
+  next();
+  ASSERT_TRUE(runtime_->Run());
+  // A busy machine slows some of any long run, which would hide missing rests.
+  for (size_t i = 10; i < turns.size(); ++i) ASSERT_GE(turns[i] - turns[i - 10], 7 * 400us) << i;
+}
+
 TEST_F(Loop, TurnsAreSpacedOnceABurstIsSpent) {
   runtime_ = MakeRuntime({.turn_gap = 1ms});
   const Instant start = runtime_->Now();

@@ -134,7 +134,6 @@ TEST_F(TightHolders, ComeToRestAfterLossesInAWaveAndARestartOfAll) {
 }
 
 TEST_F(TightHolders, DrainInAWave) {
-  cluster.Add(Role::kMerge);  // Five have no room for all shards.
   Load();
   LimitDisks();
   for (const char* name : {"backup-1", "merge-1"}) {

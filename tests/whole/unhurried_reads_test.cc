@@ -61,10 +61,20 @@ TEST_F(ReadsBesideAStream, OnAnOwnerTheyDoNotWaitForALongBeat) {
 TEST_F(ReadsBesideAStream, OnABackupTheyDoNotWaitForTheSlowBeat) {
   ASSERT_EQ(reader.Call({"READONLY"}), "OK");
   ReadAlong(200ms);
+  const uint64_t reads = world.counter("read.unhurried");
   EXPECT_LT(ReadAlong(200ms), 10ms);
+  EXPECT_GT(world.counter("read.unhurried") - reads, 380U);
+  EXPECT_EQ(world.counter("gateway.read_left_to_owner"), 0U);
 }
 
-TEST_F(ReadsInAWideCluster, OnAnOwnerTheirEchoesGoWithTheRecordsAndTheirAcknowledgements) {
+// With 5 nodes, and with 16.
+class ReadsAtAnyWidth : public testing::WithParamInterface<uint32_t>, public ReadsBesideAStream {
+ protected:
+  ReadsAtAnyWidth() : ReadsBesideAStream(GetParam()) {}
+};
+INSTANTIATE_TEST_SUITE_P(Merges, ReadsAtAnyWidth, testing::Values(1, 12), testing::PrintToStringParamName());
+
+TEST_P(ReadsAtAnyWidth, OnAnOwnerTheirEchoesGoWithTheRecordsAndTheirAcknowledgements) {
   ReadAlong(200ms);
   const uint64_t reads = world.counter("read.unhurried");
   const uint64_t echoes = world.counter("log.echo_waited");
