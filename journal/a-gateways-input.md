@@ -58,6 +58,18 @@ The test in `tests/ops/gateway/test_large_pools.py` has the first load, with oth
 
 **What it costs.** The first load took 1.7 to 2.3 s, and 1.1 to 1.4 before. Clients that stop in a command, or whose shard is down, delay others' commands of 2 to 16 KiB while the budget is spent. A gateway with room does nothing new.
 
-**What is left (OU6).** A connection itself takes 6 KiB, and TLS 19 more. A busy one also holds a read: 2 KiB, or a whole record of up to 16 with TLS. A client that stops in a command, or does not read, can hold 16 KiB for each. Nothing limits the number of connections by memory.
+**What is left (OU6).** A connection itself takes 6 KiB, and TLS 19 more. A busy one also holds a read: 2 KiB, or a whole record of up to 16 with TLS. A client that stops in a command, or does not read, can hold 16 KiB for each. Nothing limited the number of connections by memory.
 
 **Not built.** Leaving a TLS record in its socket would hide from the quarantine that a call has begun, and a write that its client had given up could then run late. Refusing connections would end pools that fit while they are idle.
+
+## A limit on connections (OU6), and a second try by a model that did not write the turns
+
+**The rule.** Connections may take as much again as `--memory`, at 8 KiB each, or 40 if the port has TLS. The door gives any more Redis's own `-ERR max number of clients reached`, which libraries know, and the log names the flag.
+Connections that have said nothing yet may be an eighth more, so that `/health` still answers. All threads now share that count; before, each had the whole allowance.
+
+So a pool that fitted only while it was idle is now refused, as the last paragraph feared. We chose that over the kernel's killing the gateway with all its clients. The default of 2 GiB allows more than the fixed ceiling of 32,768, so only a small `--memory` meets the rule: 64 MiB allows about 8,000, or 1,600 with TLS.
+
+**Test.** The expected failure asked for 6,000 connections with TLS in 128 MiB, which OpenSSL's state alone rules out. `test_a_pool_of_6000_with_tls_is_cut_to_what_fits_in_twice_the_memory` has the same pool and bound, demands the refusal, and also sends 16,000 bytes on each connection that is served.
+
+**The turns held.** 4,000 clients sent transactions of 12 to 14 KB with an `INCR` through 64 MiB, while two of three owners and the controller were frozen, the gateway was reloaded, and an owner was killed. Forty more gave up after 150 ms and wrote again on new connections.
+Clients waited for a turn 3,500 times. All 53,546 transactions ran once, the slowest in 7.2 s, and no abandoned write ran late.

@@ -66,8 +66,30 @@ The limit is now for each thread. The node then opened 961 links in 20 s, no wri
 
 **Not built.** A cheaper key exchange: on this machine X25519 takes a twentieth of the time of P-384, but that is the operator's choice, and it would only move the cliff. Calling off one of two dials that cross would save up to half of the handshakes after a restart of all.
 
-**What it costs.** If a path passes small packets and loses large ones, a gateway with TLS takes its detour after 10 s, and not 1. If a frozen machine vanishes after it has taken a dial, that dial waits out its 10 s. A port that accepts and never answers is blamed after about 35 s, and not 6.
+**What it costs.** If a path passes small packets and loses large ones, a gateway with TLS takes its detour after 3 s, and not 1; see the next section. If a frozen machine vanishes after it has taken a dial, that dial waits out its 10 s. A port that accepts and never answers is blamed after about 35 s, and not 6.
 
 **What is left.** A link still costs a node about 2 ms, so one core opens about 5,000 within the deadline.
 
 **Seen to fail.** With the earlier program, both tests of `tests/ops/test_handshakes.py` fail.
+
+## Kept dials, tried by a model that did not write them
+
+Real processes ran with TLS under `tercet probe`, the earlier program and the new one side by side on a busy machine. Every history passed `tercet check`. The figures are the longest pause of writes.
+
+| Fault | Before dials were kept | With them | After the two fixes below |
+|---|---|---|---|
+| An owner is frozen, three runs | 0.69 to 0.71 s | 0.68 to 0.76 s | 0.68 s, in one run |
+| Killed, three runs | 0.09 to 0.12 s | 0.10 to 0.12 s | 0.08 s, in one run |
+| Cut off, two runs | 0.67 and 0.72 s | 0.64 and 0.66 s | |
+| Frozen, cut off, mended, and another is killed | 0.71 s | 0.61 s | |
+| Frozen with the leading controller | 2.5 s | 2.5 s | |
+| Its packets of over 600 bytes to the gateway are lost | 2.1 s, no errors | **11.1 s, with `-CLUSTERDOWN`** | 4.1 s, no errors |
+| Two owners restart, and such packets between them are lost | Healthy after 30 s | **Three of eight shards not fully copied, and no cause in status** | Healthy after 30 s |
+
+A path that loses large packets acknowledges the caller's first message and never brings the certificate, so it looks just like a swamped node.
+
+**The detour came after the deadline,** since both were 10 s. A gateway now gives up a late dial after three times its patience: 3 s, then 6, 9 and 10. Any other dial of that node that opens starts the count again, since it proves the path. A swamped node may so be dialled again, but the waits grow, and the test with 2,400 links still passes.
+
+**Nodes that had never met never accused each other,** since each dial that was given up was followed by another that waited. That grace now lasts 10 s in all.
+
+**Seen to fail.** The last two tests of `tests/ops/test_handshakes.py` each fail without their fix.

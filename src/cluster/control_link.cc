@@ -120,7 +120,7 @@ class ControlLink::Impl {
     check_in.report.suspects.clear();
     for (const NodeId node : watched_) {
       // After a start, a first link that waits for its handshake is neither broken nor working.
-      if (peers_.ShakingHands(node) && !peers_.HasMet(node)) continue;
+      if (peers_.AwaitsFirstLink(node)) continue;
       if (peers_.Suspected(node)) {
         check_in.report.suspects.push_back(node);
       } else if (AddressOf(node)) {

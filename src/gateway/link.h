@@ -34,6 +34,8 @@ class Link final : StreamHandler {
   // It has nothing under way, and its node is silent and down. It is kept for a while, so that a node which has only
   // stalled does not wake to a handshake for each link.
   bool dormant() const { return state_ == State::kOpen && requests_ == replies_ && SilentAndDown(); }
+  // Its greeting has outlasted its patience, and waits for a TLS handshake.
+  bool late() const { return state_ == State::kGreeting && dial_clock_.late(); }
   bool relayed() const { return plan_.greeting.relay_to.has_value(); }
   const Address& address() const { return plan_.address; }
   // These two are known once it has opened.

@@ -20,6 +20,10 @@ constexpr Duration kDialsHangAfter = 1s;
 // A node that is merely slow must be reached in the end.
 Duration PatienceAfter(uint32_t failures) { return 1s * std::min<uint32_t>(1 + failures / 2, 4); }
 
+// A dial that waits for its handshake is kept. But a path that loses large packets looks the same, and its detour must
+// come well before the deadline. So the wait ends after this many times the patience, unless other dials get through.
+constexpr int kPatiencesForAHandshake = 3;
+
 }  // namespace
 
 bool NodeRoute::promising() const {
@@ -94,6 +98,11 @@ void NodeRoute::Tick() {
     dialling_.Clear();
   }
   if (link_) link_->Tick();
+  if (link_ && link_->late() &&
+      context_.now - std::max(dialled_, context_.dials[node_].opened_at) >=
+          kPatiencesForAHandshake * PatienceAfter(failures_)) {
+    link_->Close("it does not answer");
+  }
   if (probe_) probe_->Tick();
   if (probe_ && probe_->state() != Link::State::kGreeting) probe_.reset();
   const resp::SlotTable::Node* node = context_.routing_table.Find(node_);

@@ -39,7 +39,9 @@ void Contact::SetWatched(bool watched) {
 }
 
 void Contact::Tick(bool late) {
-  if (live_.holdup() != Stream::Holdup::kHere) ++silent_ticks_;
+  const Stream::Holdup holdup = live_.holdup();
+  if (holdup != Stream::Holdup::kHere) ++silent_ticks_;
+  if (holdup == Stream::Holdup::kThere) ++handshake_ticks_;
   unused_ticks_ = watched_ || live_.linked() || bulk_.linked() ? 0 : unused_ticks_ + 1;
   live_.Tick(watched_, late);
   bulk_.Tick(false, late);
@@ -51,6 +53,11 @@ void Contact::Tick(bool late) {
 }
 
 bool Contact::obsolete() const { return unused_ticks_ > local_.Ticks(kForgetAfter) && live_.empty() && bulk_.empty(); }
+
+bool Contact::AwaitsFirstLink() const {
+  return !remote_ && live_.holdup() != Stream::Holdup::kUnknown &&
+         handshake_ticks_ < local_.Ticks(DialClock::kLongestWait);
+}
 
 Duration Contact::SuspectedFor() const {
   return suspected_ ? local_.runtime.Now() - suspicion_changed_at_ : Duration();

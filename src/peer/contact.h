@@ -26,7 +26,7 @@ class Contact final : public Route::Observer {
   void Tick(bool late);
 
   bool suspected() const { return suspected_; }
-  bool met() const { return remote_.has_value(); }
+  bool AwaitsFirstLink() const;
   Duration SuspectedFor() const;
   bool InTouchSince(Instant since) const;
   // Whether nobody has had a use for the node for so long that it can be forgotten.
@@ -49,6 +49,7 @@ class Contact final : public Route::Observer {
   bool suspected_ = false;
   Instant suspicion_changed_at_ = Instant::min();
   int64_t silent_ticks_ = 0;
+  int64_t handshake_ticks_ = 0;  // For which its dials have waited for the other process.
   int64_t unused_ticks_ = 0;
   std::string logged_cause_;
 };

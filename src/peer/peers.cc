@@ -192,9 +192,9 @@ bool Peers::ShakingHands(NodeId node) const {
   return found != impl_->contacts_.end() && found->second.route(Lane::kLive).holdup() != Stream::Holdup::kUnknown;
 }
 
-bool Peers::HasMet(NodeId node) const {
+bool Peers::AwaitsFirstLink(NodeId node) const {
   const auto found = impl_->contacts_.find(node);
-  return found != impl_->contacts_.end() && found->second.met();
+  return found != impl_->contacts_.end() && found->second.AwaitsFirstLink();
 }
 
 bool Peers::LongReplyArriving(NodeId from) const {

@@ -133,8 +133,9 @@ class Peers {
   // Whether a dial of `node` on the live lane waits for a TLS handshake, at either end. A call that has failed
   // meanwhile shows nothing about its address. This ends within DialClock::kLongestWait of the other end's time.
   bool ShakingHands(NodeId node) const;
-  // Whether it has had a link to `node`, and still remembers that.
-  bool HasMet(NodeId node) const;
+  // Whether it is ShakingHands for its first link to `node`. That holds for one DialClock::kLongestWait in all, since
+  // on a path that loses large packets each dial waits in turn.
+  bool AwaitsFirstLink(NodeId node) const;
   // Whether a long reply from `from` has begun to arrive on the live lane. Asking again would only queue behind it.
   bool LongReplyArriving(NodeId from) const;
 

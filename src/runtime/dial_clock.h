@@ -32,6 +32,7 @@ class DialClock {
     late_at_ = waited_;
     return Verdict::kLate;
   }
+  bool late() const { return late_at_ > Duration(); }
 
  private:
   Duration waited_{};

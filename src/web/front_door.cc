@@ -61,13 +61,13 @@ class Door final : public FrontDoor {
 
   void Enter(std::unique_ptr<Stream> stream) override {
     // The newcomer may be a peer, so it is the oldest that makes room.
-    const bool full = visitors_.size() + routes_.open_clients() >= shares_.undecided + shares_.clients;
+    const size_t spare = std::min(shares_.undecided, routes_.most_clients / 8);
+    const bool full = *routes_.undecided + routes_.open_clients() >= most_clients() + spare;
     if (visitors_.size() == kMaxUndecided || (full && !visitors_.empty())) {
       runtime_.Count("door.full");
       RefuseSurplus(visitors_.front());
     }
-    const auto place = visitors_.emplace(visitors_.end());
-    place->door = this;
+    const auto place = visitors_.emplace(visitors_.end(), *this);
     place->place = place;
     place->stream = std::move(stream);
     place->deadline = runtime_.Now() + (routes_.client ? kPatienceWithSilentClient : kPatience);
@@ -89,17 +89,22 @@ class Door final : public FrontDoor {
 
  private:
   struct Visitor final : StreamHandler {
+    explicit Visitor(Door& at) : door(&at) { ++*door->routes_.undecided; }
+    ~Visitor() override { --*door->routes_.undecided; }
+
     size_t OnInput(const Bytes& input) override {
       door->Examine(*this, input.view());
       return 0;
     }
     void OnClosed(const Error& /*why*/) override { door->visitors_.erase(place); }
 
-    Door* door = nullptr;
+    Door* door;
     std::list<Visitor>::iterator place;
     std::unique_ptr<Stream> stream;
     Instant deadline;
   };
+
+  size_t most_clients() const { return std::min(shares_.clients, routes_.most_clients); }
 
   void Examine(Visitor& visitor, std::string_view input) {
     if (input.empty()) return;
@@ -113,7 +118,7 @@ class Door final : public FrontDoor {
       Refuse(visitor, routes_.note(visitor.stream->remote(), input.substr(0, end).substr(routes_.note_prefix.size())));
     } else if (const Protocol protocol = Classify(input); protocol == Protocol::kHttp) {
       Pass(visitor, routes_.http, "HTTP/1.1 404 Not Found\r\nContent-Length: 0\r\nConnection: close\r\n\r\n");
-    } else if (protocol == Protocol::kRedis && routes_.open_clients() >= shares_.clients) {
+    } else if (protocol == Protocol::kRedis && routes_.open_clients() >= most_clients()) {
       runtime_.Count("door.client_refused");
       RefuseSurplus(visitor);
     } else if (protocol == Protocol::kRedis) {
@@ -145,11 +150,14 @@ class Door final : public FrontDoor {
     Refuse(visitor, kTooManyClients);
     if (runtime_.Now() < complain_at_) return;
     complain_at_ = runtime_.Now() + kComplaintInterval;
+    std::string_view remedy;
+    if (routes_.most_clients < shares_.clients) {
+      remedy = ", or give it more --memory";
+    } else if (shares_.clients < DescriptorShares::kMostClients) {
+      remedy = ", or raise the limit on open files (ulimit -n, or LimitNOFILE in systemd)";
+    }
     runtime_.Log(Severity::kWarning,
-                 fmt::format("refusing connections beyond {}: close idle ones{}", shares_.clients,
-                             shares_.clients < DescriptorShares::kMostClients
-                                 ? ", or raise the limit on open files (ulimit -n, or LimitNOFILE in systemd)"
-                                 : ""));
+                 fmt::format("refusing connections beyond {}: close idle ones{}", most_clients(), remedy));
   }
 
   void Lend() { routes_.lend(shares_.FilesToLend(visitors_.size() + routes_.open_clients())); }

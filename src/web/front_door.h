@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+#include <cstdint>
 #include <memory>
 #include <vector>
 
@@ -8,7 +10,8 @@
 namespace tercet {
 
 // A process's one port. It tells peers, HTTP and Redis clients apart by their first bytes, and passes each connection
-// on with its input unconsumed. It keeps clients and undecided connections within their DescriptorShares.
+// on with its input unconsumed. It keeps clients and undecided connections within their DescriptorShares, and
+// within what the process has memory for.
 class FrontDoor {
  public:
   struct Routes {
@@ -17,6 +20,9 @@ class FrontDoor {
     Callback<std::unique_ptr<Stream>> http;
     Callback<std::unique_ptr<Stream>> client;                    // If null, a Redis client gets an error that says so.
     Function<size_t()> open_clients = [] { return size_t{0}; };  // Of those that were passed to `client`.
+    size_t most_clients = SIZE_MAX;                              // That the process has memory for.
+    // The doors of one process share this count.
+    std::shared_ptr<std::atomic<size_t>> undecided = std::make_shared<std::atomic<size_t>>();
     // A connection that begins with `note_prefix` has one line to say. `note` gets the rest of it, and gives the
     // answer.
     std::string_view note_prefix;

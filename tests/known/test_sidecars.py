@@ -1,14 +1,13 @@
-"""What a gateway still gets wrong when it loses its folder, or serves very many."""
+"""What a gateway still gets wrong when it loses its folder."""
 
 import shutil
 import signal
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from known.marks import known, promised
 from ops.gateways import SHAPE, Client, await_end, by_hand, users_file
-from ops.pools import allow_many_files, anonymous_mib
+from ops.pools import allow_many_files
 from support.cluster import Cluster
 
 
@@ -58,16 +57,3 @@ def test_a_clean_stop_with_no_login_since_a_reload_is_no_crash(tmp_path):
         lose_folder(gateway)
         assert gateway.start()[0] == 0
         promised(count(gateway.address, "AUTH secret") == ":2", "a write was refused after a clean stop")
-
-
-@known("OU6", seconds=40)
-def test_a_pool_of_6000_with_tls_fits_in_twice_the_memory(tmp_path):
-    allow_many_files()
-    with Cluster(tmp_path / "cluster", tls=True, **SHAPE) as cluster, by_hand(cluster) as gateway:
-        own = cluster.dir / "tls/gateway-1"
-        assert gateway.start("--memory=64MiB", f"--tls-ca-file={cluster.ca_file}", f"--tls-cert-file={own}.pem",
-                             f"--tls-key-file={own}.key")[0] == 0
-        with ThreadPoolExecutor(4) as pool:
-            clients = list(pool.map(lambda _: Client(gateway.address, cluster.ca_file), range(6000)))
-        assert {client.ask("PING") for client in clients} == {"+PONG"}
-        promised((mib := anonymous_mib(gateway.pids[0])) <= 128, f"it took {mib} MiB")

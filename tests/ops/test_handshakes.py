@@ -10,9 +10,10 @@ import threading
 import time
 from contextlib import ExitStack, contextmanager, suppress
 
-from ops.gateways import SHAPE, Client, await_end, by_hand, users_file
+from ops.gateways import SHAPE, Client, await_end, by_hand, seed, users_file
 from ops.pools import allow_many_files
-from support.cluster import TERCET, Cluster
+from support.cluster import TERCET, Cluster, wait_until
+from support.isolated import CLIENT_HOST, IsolatedCluster
 
 
 @contextmanager
@@ -99,3 +100,32 @@ def test_no_write_fails_while_2400_tls_links_open_to_a_node_that_has_restarted(t
             os.sched_setaffinity(int(thread), [core])
         errors = write_steadily(selector, 60)
         assert not errors, f"{len(errors)} writes failed: {errors[:1]}"
+
+
+def test_a_gateway_goes_round_a_path_that_loses_the_large_packets_of_handshakes(tmp_path, monkeypatch):
+    """The node's machine acknowledges each dial, as a swamped one does."""
+    monkeypatch.setenv("SSL_CERT_FILE", str(tmp_path / "cluster/tls/ca.pem"))
+    with IsolatedCluster(tmp_path / "cluster", tls=True, **SHAPE) as cluster:
+        node, port = cluster.node("write-2")["host"], cluster.port + 99
+        hosts = f"{{{cluster.host}, {CLIENT_HOST}}}"
+        cluster.inside("nft", f"add rule ip faults cuts ip saddr {node} ip daddr {hosts} ip length > 600 drop")
+        cluster.launch("gateway", f"--cluster={seed(cluster)}", f"--listen={cluster.host}:{port}", "--plain-clients",
+                       f"--data={tmp_path / 'home'}", f"--tls-ca-file={cluster.ca_file}", "--threads=1",
+                       "--deadline=8s")
+        wait_until(lambda: cluster.inside("redis-cli", "-p", port, "PING", check=False) == "PONG\n")
+        assert {cluster.inside("redis-cli", "-p", port, "GET", key) for key in range(16)} == {"\n"}
+
+
+def test_nodes_that_have_never_met_are_parted_if_their_handshakes_never_end(tmp_path, monkeypatch):
+    monkeypatch.setenv("SSL_CERT_FILE", str(tmp_path / "cluster/tls/ca.pem"))
+    with IsolatedCluster(tmp_path / "cluster", tls=True, write=3, merge=1, shards=8) as cluster:
+        pair = ["write-1", "write-2"]
+        hosts = ", ".join(cluster.node(name)["host"] for name in pair)
+        for act in (cluster.pause, cluster.kill):
+            for name in pair:
+                act(name)
+        cluster.inside("nft", f"add rule ip faults cuts ip saddr {{{hosts}}} ip daddr {{{hosts}}} ip length > 600 drop")
+        for name in pair:
+            cluster.start(name)
+        wait_until(lambda: "can't reach write-2" in cluster.run("status", check=False).stdout, what="the report")
+        cluster.wait_settled()

@@ -1,6 +1,7 @@
 #include "cli/gateway/lane.h"
 
 #include "base/check.h"
+#include "gateway/context.h"
 #include "posix/connection.h"
 #include "posix/heap.h"
 #include "posix/log_sink.h"
@@ -14,6 +15,12 @@ using posix::Connection;
 
 constexpr size_t kScantRoom = 16 * kKiB;
 constexpr Duration kTrimEvery = 20ms;
+
+// Connections may take as much again as the requests and replies. See journal/a-gateways-input.md.
+size_t MostClients(const gateway::Options& options) {
+  constexpr size_t kTlsBytes = 32 * kKiB;
+  return options.memory_bytes / (gateway::kConnectionBytes + (options.tls ? kTlsBytes : 0));
+}
 
 // Accepted addresses are numeric, and only a Unix socket's has no port.
 bool IsFromThisMachine(const Address& remote) {
@@ -31,7 +38,9 @@ Lane::Lane(size_t number, std::unique_ptr<PosixRuntime> runtime, const gateway::
       http_(*runtime_, std::move(hooks_.page)),
       door_(FrontDoor::Make(*runtime_, {.http = [this](auto stream) { http_.Accept(std::move(stream)); },
                                         .client = [this](auto stream) { Welcome(std::move(stream)); },
-                                        .open_clients = [shared] { return shared->connections.load(); }})),
+                                        .open_clients = [shared] { return shared->connections.load(); },
+                                        .most_clients = MostClients(options),
+                                        .undecided = hooks_.undecided})),
       connection_drain_(*runtime_, shared->fences) {
   runtime_->sockets().LimitReads([this] { return InputRoom(); });
   if (options.threads == 1) return;

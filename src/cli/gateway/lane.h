@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <optional>
 #include <thread>
@@ -28,7 +29,8 @@ class Lane {
   struct Hooks {
     Function<Address(const Stream&)> dialled;  // The address at which the gateway poses as a cluster.
     Function<HttpResponse(std::string_view path)> page;
-    Callback<Client> pass_on;  // To another lane, or the successor.
+    Callback<Client> pass_on;                        // To another lane, or the successor.
+    std::shared_ptr<std::atomic<size_t>> undecided;  // The connections at the doors of all lanes.
   };
   // What to do with connections as they become quiet.
   struct Orders {

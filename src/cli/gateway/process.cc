@@ -120,7 +120,8 @@ class Process {
                       .pass_on =
                           [this](Lane::Client client) {
                             runtime_.Submit([this, client = std::move(client)]() mutable { Place(std::move(client)); });
-                          }};
+                          },
+                      .undecided = undecided_};
     return PosixRuntime::Create(options_.runtime).and_then([&](std::unique_ptr<PosixRuntime> runtime) {
       seats_.push_back(
           {std::make_unique<Lane>(seats_.size(), std::move(runtime), options_.gateway, shared_, std::move(hooks))});
@@ -460,6 +461,7 @@ class Process {
   Inheritance inheritance_;
   Task on_serving_;
   std::shared_ptr<gateway::Shared> shared_;
+  const std::shared_ptr<std::atomic<size_t>> undecided_ = std::make_shared<std::atomic<size_t>>();
   HangUpBoard board_{inheritance_.hang_ups, inheritance_.hang_ups_are_new, home_.ShortPath(), shared_->id};
   Phase phase_ = Phase::kStarting;
   bool delays_stop_ = false;
