@@ -49,7 +49,7 @@ TEST_F(TlsDial, ThatWaitsAtTheOtherEndFailsItsCallsButIsNotMadeAgain) {
   ASSERT_TRUE(RunUntil({near_.get()}, [&] { return answer.has_value(); }));
   EXPECT_FALSE(*answer);
   EXPECT_TRUE(caller_.Suspected(callee_id_));
-  EXPECT_TRUE(caller_.ShakingHands(callee_id_) && !caller_.HasMet(callee_id_));
+  EXPECT_TRUE(caller_.ShakingHands(callee_id_) && caller_.AwaitsFirstLink(callee_id_));
 
   ASSERT_TRUE(RunUntil({near_.get(), far_.get()}, [this] {
     for (auto& stream : std::exchange(server_.streams, {})) callee_.Accept(std::move(stream));
