@@ -70,7 +70,7 @@ The limit is now for each thread. The node then opened 961 links in 20 s, no wri
 
 **What is left.** A link still costs a node about 2 ms, so one core opens about 5,000 within the deadline.
 
-**Seen to fail.** With the earlier program, both tests of `tests/ops/test_handshakes.py` fail.
+**Seen to fail.** With the earlier program, the first two tests of `tests/ops/test_handshakes.py` fail.
 
 ## Kept dials, tried by a model that did not write them
 
@@ -88,8 +88,16 @@ Real processes ran with TLS under `tercet probe`, the earlier program and the ne
 
 A path that loses large packets acknowledges the caller's first message and never brings the certificate, so it looks just like a swamped node.
 
-**The detour came after the deadline,** since both were 10 s. A gateway now gives up a late dial after three times its patience: 3 s, then 6, 9 and 10. Any other dial of that node that opens starts the count again, since it proves the path. A swamped node may so be dialled again, but the waits grow, and the test with 2,400 links still passes.
+**The detour came after the deadline,** since both were 10 s. A gateway now gives up a late dial after three times its patience: 3 s, then 6, 9 and 10. Any other dial of that node that opens starts the count again, since it proves the path. A swamped node may so be dialled again, but the waits grow.
 
 **Nodes that had never met never accused each other,** since each dial that was given up was followed by another that waited. That grace now lasts 10 s in all.
 
 **Seen to fail.** The last two tests of `tests/ops/test_handshakes.py` each fail without their fix.
+
+## PR6 is still open on a busy machine
+
+The test with 2,400 links failed in a full run of all tests, at a load of 90, with 350 errors. We made the same with three busy loops on the node's one core: 114 writes failed.
+The node's threads for handshakes got 40% of the core, and opened 160 links a second, so they needed 15 s against a deadline of 10. They ran for 6.2 s in all, or 2.6 ms a link, and waited for the core for 15.6 s. So little is wasted any more: the work itself is too much.
+
+The cure is still fewer links, which changes the protocol. Or the leader could give a restarted node its shards back only as gateways have linked to it. Neither was built.
+That test is an expected failure again, with the same load and limit. Beside it, an ordinary one counts the links that the node opens, and so guards the rule for scouts on any machine.

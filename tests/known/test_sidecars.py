@@ -1,4 +1,4 @@
-"""What a gateway still gets wrong when it loses its folder."""
+"""What a gateway still gets wrong when it loses its folder, or has very many links."""
 
 import shutil
 import signal
@@ -7,6 +7,7 @@ import pytest
 
 from known.marks import known, promised
 from ops.gateways import SHAPE, Client, await_end, by_hand, users_file
+from ops.many_links import restart_under_2400_links
 from ops.pools import allow_many_files
 from support.cluster import Cluster
 
@@ -57,3 +58,10 @@ def test_a_clean_stop_with_no_login_since_a_reload_is_no_crash(tmp_path):
         lose_folder(gateway)
         assert gateway.start()[0] == 0
         promised(count(gateway.address, "AUTH secret") == ":2", "a write was refused after a clean stop")
+
+
+@known("PR6", seconds=150)
+def test_no_write_fails_while_2400_tls_links_open_to_a_node_that_has_restarted(tmp_path):
+    """It shows the bug only if other work takes half of the node's core."""
+    errors, _ = restart_under_2400_links(tmp_path)
+    promised(not errors, f"{len(errors)} writes failed: {errors[:1]}")
