@@ -196,6 +196,16 @@ TEST_F(TwoNodesOnEachMachine, NoOverloadCallsBackANodeThatStandsStill) {
   EXPECT_EQ(cuts(), 1);
 }
 
+TEST_F(TwoNodesOnEachMachine, ANodeThatFailsEachRecallIsLeftAloneForLongerEachTime) {
+  StartClients();
+  for (const auto& [name, seat] : rig.seats()) VitalsOf(name).loop_busy_percent = 98;
+  const Vitals stalling{.loop_delay_us = 200'000, .stall_wait_us = 400'000};
+  for (; second < 15 * 60; ++second, rig.world.RunFor(1s))
+    VitalsOf("write-9") = rig.Owned("write-9") > 0 ? stalling : kCalm;
+  EXPECT_GT(rig.world.counter("control.recalled"), 0);
+  EXPECT_LE(cuts(), 6);
+}
+
 TEST_F(TwoNodesOnEachMachine, StolenTimeThatSpreadsToAllNeverEmptiesASecondMachine) {
   StartClients();
   for (int node = 1; node <= 16; ++node) {

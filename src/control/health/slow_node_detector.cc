@@ -41,7 +41,8 @@ constexpr double kTriflingBytes = 4.0 * kMiB;
 constexpr double kMostExcessLoad = 20 * (kFairLoad - 1);
 // What a write node sends, against the bytes of its writes: the log twice, and hand-offs.
 constexpr double kLinkBytesPerByte = 3;
-// A node that was of no use, or failed at the share that it was called back to, is left alone for this long.
+// A node that was of no use, or failed at the share that it was called back to, is left alone for this long. One
+// that keeps failing waits as long as it would to climb back.
 constexpr Duration kRecallRest = 1min;
 // A trial can be wrong about a link with long round trips, so in the end the node gets another chance.
 constexpr Duration kLongestTrial = 10min;
@@ -539,7 +540,10 @@ void SlowNodeDetector::RecallIfNeeded(const Patient& patient, const Slowness& sl
   Chart& chart = *patient.chart;
   const bool floods = chart.diagnosis.trial_bytes_per_second > 0 && chart.diagnosis.link_stands_out;
   const bool relapsed = chart.duties.share() < chart.diagnosis.capacity && now < chart.recalled_until;
-  if (StandsStill(slowness) || floods || relapsed) chart.useless_until = now + kRecallRest;
+  if (StandsStill(slowness) || floods || relapsed) {
+    const Duration rest = relapsed ? std::max(kRecallRest, chart.duties.patience()) : kRecallRest;
+    chart.useless_until = std::max(chart.useless_until, now + rest);
+  }
   if (now < chart.useless_until || InOutage(patient.node->id())) return;
   if (!headroom_.Needs(patient) || !chart.duties.Recall(now)) return;
   chart.recalled_until = now + kRecallRest;
