@@ -349,6 +349,7 @@ Many of these pages end with a narrower case that is left.
 | TP2 | [With many shards, deletions freed a full disk far too late](TP2-many-shards-kept-a-full-disk-full.md) |
 | TP3 | [Deletions left a full backup no room for their own merges](TP3-deletions-left-no-room-for-their-merges.md) |
 | TF2 | [Two histories in two chains went unnoticed](TF2-two-histories-in-two-chains.md) |
+| TF3 | [Two clusters gave their bases one name](TF3-two-clusters-gave-their-bases-one-name.md) |
 | U1 | [A backup that restarted under load was called sick, and its files moved](U1-a-restarted-backup-is-called-sick.md) |
 | US1 | [A gateway's question waited for a node that had died](US1-a-question-waited-for-a-dead-node.md) |
 | US2 | [A change of the secret stopped a standby](US2-a-new-secret-stopped-a-standby.md) |

@@ -46,12 +46,12 @@ Begin a new patch with a line such as `Base: 016d6a7b. Result: No gain.`, and na
 | [reads-at-a-beat](reads-at-a-beat.patch) | 737470ab | No gain beyond the noise, and reads took 1 ms longer. | [What packets cost in the rollout mix](../packets.md); [Reads in stages](../staged-reads.md) |
 | [reclaim-model](reclaim-model.patch) | f571137c | A model of the ways to reclaim value files. | [What overwrites of large values cost](../large-values.md) |
 | [refuse-under-a-lost-table](refuse-under-a-lost-table.patch) | 2cd7f7f6 | An unfinished attempt to refuse reads beneath a lost table. | [R4. One lost value brought hundreds of other keys' old values back](../bugs/R4-one-lost-value-brought-old-values-back.md) |
-| [release-figures](release-figures.patch) | 19490950 | The driver of the figures with long holds. | [The figures of 0.6.0, with long holds](../figures-with-long-holds.md) |
 | [removed-fences](removed-fences.patch) | a166cc32 | Removes each fence in turn, to test the checker. | [The checker of commits](../commit-checker.md) |
 | [resting-fetches](resting-fetches.patch) | c5431c1 | A trial of pacing a new member's fetches. Not kept. | [Filling a new backup under load](../catch-up.md) |
 | [rows-lend-too](rows-lend-too.patch) | a1d51116 | Gained nothing. | [U3. With thousands of shards, a merge node passed the formula for memory](../bugs/U3-many-shards-pass-the-memory-formula.md) |
 | [sender-thread](sender-thread.patch) | b27886e1 | A second thread for a full loop's output. Not kept. | [Why seven write nodes stop short of 2 million writes a second](../full-loops.md) |
 | [shed-files-that-never-come](shed-files-that-never-come.patch) | df4dc13e | A failed attempt to relieve a backup on a thin link. | [O52. A backup whose link is too thin for its files never sheds them](../bugs/O52-a-thin-backup-keeps-its-files.md) |
+| [skimming-lz4](skimming-lz4.patch) | 40626231 | Gains 1% on values like the generator's, and nothing on text. | [The last microsecond of a write](../the-last-microsecond.md) |
 | [spaced-sends](spaced-sends.patch) | 96433e8 | Saved sends, and no latency. | [What grew with the cluster](../scaling.md) |
 | [staged-index](staged-index.patch) | 6b1fd5ff | Took more CPU. | [What the top costs on the rollout mix](../top-cost.md) |
 | [stalls-hide-no-longer-one](stalls-hide-no-longer-one.patch) | e43c8d03 | No test fails without it. | [Tests that fail now and then](../tests-that-fail-now-and-then.md) |
@@ -65,4 +65,5 @@ Begin a new patch with a line such as `Base: 016d6a7b. Result: No gain.`, and na
 | [write-back-top](write-back-top.patch) | e9fdb89 | A trial of writing the top's files back in pieces. | [Why slots paused](../pauses.md) |
 | [write-cost-trials](write-cost-trials.patch) | 4ec383a4 | The programs of three small trials. | [What is left in the cost and the tail of a write](../write-costs.md) |
 | [write-pacing-trials](write-pacing-trials.patch) | 14a8b98d | One buffer for a frame's records gained nothing, and racing both members gained a tenth of the latency only under heavy noise. | [What is left of a write's cost on owners and backups](../flat-writes.md); [Where a write waits on noisy links](../noisy-links.md) |
+| [write-path-trace](write-path-trace.patch) | 25b376b1 | A trace of the write path, with rules that can be switched under load. | [Where the slow seconds of a long hold come from](../slow-seconds.md) |
 | [zstd-values](zstd-values.patch) | afcd3b3a | A quarter to a half fewer bytes for more CPU, and its p99 is not settled. | [zstd for large values](../zstd.md) |
