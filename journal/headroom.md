@@ -75,3 +75,20 @@ The figures are failures among shifts of the seed.
 
 A node that had lost half of its share also waited 5 s to lose the rest, even if its loop was by then over 250 ms late.
 That failed `ANodeWhoseCpuIsFarSlowerIsRelieved` once in 16 seeds, and it no longer waits. Now none of 32 fails.
+
+## What a review found
+
+A model that had not written this tried to break it.
+
+**A node that stalls only while it has shards was called back once a minute,** for as long as the overload lasted. It lost
+its shards 16 times in 15 minutes, against 5 with no overload. After a recall that fails, it now waits as long as it would to
+climb back, which grows fourfold up to ten minutes. That makes it 6 times at most.
+
+**`ANodeWhoseCpuIsFarSlowerIsRelieved` still fails at 2 of 36 other shifts,** such as 101 and 208. The swamped node serves
+its backlog in a burst, so one report shows 1.15 times its peers' load, and that excuses it. It then goes silent, and has lost
+its shards after 10 to 16 s. We left that: the owner of a hot shard looks the same, and taking its shards does more harm.
+
+On real processes, an owner with round trips of 110 ms and one that stopped for 120 ms at a time each lost their shards once,
+within 12 s. Four owners that shared one core with two busy programs read as about 70% busy, where their CPU time is a tenth.
+By the rule, such a cluster keeps a node whose delays are under 150 ms. When the fourth of them joined, the slowest of 16
+`RANGE` calls took 207 ms, against 47 before the change, and they were prompt again after about 10 s. That is one run of each.

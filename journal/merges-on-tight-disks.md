@@ -57,6 +57,18 @@ Other seeds of `MergeTurns`, and `TightHolders.DrainInAWave`, showed them.
 - **The room that a holder reported jumped by a fifth** for the same reason, and shares follow it. It now comes from one measurement.
 - **The controller kept the peak size of the shards** until they had shrunk by a third. So after a drain, five shards stayed without a second backup beside disks that had room. A fall that lasts a minute now counts.
 
+## What a review tried
+
+A model that had not written this, or RM1's fix, found no fault in them. Each trial on real processes is one run on a busy machine.
+
+| Trial | Before | Now |
+|---|---|---|
+| Real processes overwrite large values, on backups' disks of about 2.6 times their data. Then one backup of four is removed | Disks are full again and again, at times no shard of 16 is fully copied, and 10,362 requests are refused | No sample shows a full disk, and none is refused. After the removal, 6 shards wait for room |
+| Real disks fill until writes are refused, and some keys are deleted, twice | Writes resume after 5 and 18 s | After 3 and 8 s |
+| In `TightHolders`, two disks hang in a wave | | Their merges move, and all comes to rest |
+| A zone is lost for good | | All shards serve from two copies or more, no disk is full, and nothing moves after the first 16 s |
+| One shard is nearly four times as large as the others | | Disks are full at times, and at least 16 shards of 32 stay fully copied |
+
 ## What it leaves
 
 - None of this has run on a fleet. There a merge should take ten times as long, and its inputs stay no longer.
