@@ -66,7 +66,7 @@ A model that had not written this, or RM1's fix, found no fault in them. Each tr
 | Real processes overwrite large values, on backups' disks of about 2.6 times their data. Then one backup of four is removed | Disks are full again and again, at times no shard of 16 is fully copied, and 10,362 requests are refused | No sample shows a full disk, and none is refused. After the removal, 6 shards wait for room |
 | Real disks fill until writes are refused, and some keys are deleted, twice | Writes resume after 5 and 18 s | After 3 and 8 s |
 | In `TightHolders`, two disks hang in a wave | | Their merges move, and all comes to rest |
-| A zone is lost for good | | All shards serve from two copies or more, no disk is full, and nothing moves after the first 16 s |
+| A zone is lost for good | | All shards serve from two copies or more, no disk is full, and the balancer soon rests |
 | One shard is nearly four times as large as the others | | Disks are full at times, and at least 16 shards of 32 stay fully copied |
 
 ## What it leaves
