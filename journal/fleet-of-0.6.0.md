@@ -232,3 +232,78 @@ up in a queue of TLS handshakes, a judge that relieved more than the others coul
 gateway a hundred times a second. With those mended, does the brief's run pass with TLS, added nodes and a power cut? The
 holders have the disks of run 3, with six more backups, since 42 have no room for the copies of one that is lost.
 One machine can't answer that, for the reasons of run 2.
+
+## Run 4: the same, with those mended (55e05072)
+
+It had 117 machines with 313 cores in three zones: 24 write machines of four cores with two nodes each, 21 merge nodes and 48
+backups of two, 15 application hosts, and three controllers. Three write machines and three merge nodes joined in the surge.
+The program was a plain build with default settings and TLS. It lacked the later [shorter rests](slow-seconds.md) and the
+testers' last fixes. It ran once, and took 126 core-hours. With nearly twice run 3's write machines at the start, it can't
+show what any one change gained.
+
+**It held 2,002,613 writes a second for ten minutes through five faults and two joins, with no error of any kind and no wrong
+answer.** It missed the goals for latency and CPU, and writes came back badly after the power cut.
+
+| Goal | Result |
+|---|---|
+| No error and no collapse | Met |
+| A write's p50 under 50 ms and p99 under 150 | **Missed:** 99 and 1,130. A lone write took 25 and 111 |
+| Under 10 µs a write | **Missed:** 33, and 86 before the surge |
+| A killed owner pauses writes for under 1 s, and none is refused | **Missed narrowly:** 1.1 to 1.2 s, and 2.8 on the starved host. None was refused |
+| Added write nodes carry their share within a minute | Met: 29 of 256 shards within 12 s. Their commits' p99 was at most 65 ms |
+| Added merge nodes drain a debt | Not shown. They had 30 shards assigned within 10 s, but the debt was only 4 GiB by then |
+| A frozen merge node changes nothing | Met for writers: on the median host the p50 was 74 ms before and 77 during |
+| A sample is read back after a power cut | Met: 19.9 million keys, from owners and from backups. As in run 3, only the logs lost their unsynced writes |
+
+### Where the time went
+
+A write needs two round trips and a sync, which is 8 ms at these machines' medians.
+
+| Phase | The limit | Measured | p50; p99, ms |
+|---|---|---|---|
+| Preload | 125 s, if 48 loops took 3 µs a key | 319 to 363 s, with the saving of the generators' state | |
+| A bare round trip in the surge | | | 3.5; 17 |
+| A pipelined write, at 607,000 a second | 8 ms, 3.7 µs | 86 µs | 60; 262 |
+| A lone write in the surge | 8 ms | | 25; 111 |
+| A pipelined write then | 8 ms, 3.7 µs | 33 µs | 99; 1,130 |
+| The same on 13 of the 15 hosts | | | 91 to 106; 381 to 459 |
+| A read; from a backup | 7 ms | | 59; 508 and 41; 352 |
+| A `RANGE` | | | 252; 1,032 |
+| A write machine is killed | A pause of 0.3 s | 1.19 s on the median host | |
+| A backup is cut off silently | | 0.24 s | |
+| A merge node is frozen for 30 s | | 0.27 s | |
+| The leading controller and its etcd member are killed | | 0.30 s | |
+| A merge node is killed | | 0.60 s | |
+
+| In the surge, % of the time | Write nodes | Backups | Merge nodes | Gateways' hosts |
+|---|---|---|---|---|
+| The loop computes | 29 | 19 | 20 | |
+| The loop is in the kernel | 11 | 9 | 11 | |
+| The loop is ready, and waits for a core | 26 | 12 | 17 | |
+| The hypervisor withholds the machine's cores | 5 | 6 | 6 | 9 |
+| Cores used by Tercet; by the machines in all | 27; 59 of 108 | 18; 42 of 96 | 13; 23 of 48 | 7.7; 27 of 60 |
+
+[The summary](../benchmarks/results/fleet-0.6.0-run4.json) has every phase.
+
+### Why the last were last
+
+**One application host** lost 2.1 of its four cores to the hypervisor all run long, against at most 0.4 for the others. Its
+writes had a p50 of 401 ms and a p99 of 2,949, and it had the longest pause of nearly every phase. A second host had a bad spell.
+
+**A pipeline takes four times as long as a lone write,** since it has writes for all of 46 to 52 owners and waits for the
+slowest. More owners cured run 3's overload, and made this worse than run 2's 2.4.
+
+**Cost still follows the width.** The write nodes used 25 cores at 607,000 writes a second, and 27 at 2 million.
+[The longer beat](far-links.md) did not change that.
+
+**The wave of merges is a quarter of its size.** The debt peaked at 23 GiB, against 86 and 96, and no disk was full. Up to 11
+shards were down to one copy for some seconds after the change of leader, and up to 7 for 100 s once the new merge nodes
+had joined, while a backup and a merge node were away. We did not trace those.
+
+### After the power cut
+
+All servers were cut off under the full load, from second 647 to 653, and started at 656. All shards served by 665, no
+node was blamed for its address, and status was healthy at 735. But until the load ended at 680, most writes were still
+refused, and each generator stayed 20 s behind.
+
+The run on a thousand machines was not made, since this one missed its goals for speed.
