@@ -73,3 +73,5 @@ So a pool that fitted only while it was idle is now refused, as the last paragra
 
 **The turns held.** 4,000 clients sent transactions of 12 to 14 KB with an `INCR` through 64 MiB, while two of three owners and the controller were frozen, the gateway was reloaded, and an owner was killed. Forty more gave up after 150 ms and wrote again on new connections.
 Clients waited for a turn 3,500 times. All 53,546 transactions ran once, the slowest in 7.2 s, and no abandoned write ran late.
+
+**A second reader** found the limit up to two fifths below that rule. It was taken from what `--memory` leaves after the heap's slack, which is nothing only with the test's two threads: with one, 64 MiB served 1,228 connections and not 1,638. It now comes from the flag itself, and the test has both cases.

@@ -26,3 +26,17 @@ arguments.
 The new tests of upgrades pass with 20 shifts of the seed. The whole week was simulated once, on the killed cluster of
 0.2.0: all 68 deleted keys had their versions after 162 hours, and none after 168. That took 19 minutes, so it is not
 among the tests.
+
+## Edits since cdc41916
+
+| Edit | Verdict |
+|---|---|
+| `Rests.*` replaced the test of a loop's rests. | Weaker, and now mended. None went through `Runtime`, or woke the loop from another thread. `Loop.InAStreamOtherThreads*` does. The old form also passed on a busy machine with no rests at all, so this one looks at every ten turns. |
+| Two tests of `ReadsBesideAStream` moved to 16 nodes. | Weaker, and now mended. Nothing counted a narrow cluster's echoes, or the reads that its backups leave to owners. The old bounds hold there too. |
+| `TightHolders.DrainInAWave` was given a seventh merge node. | Weaker, and now mended. With the later fixes it passes with six, on nine seeds. |
+| `MergePace` no longer lifts the pace on every tight disk. | As strict. That is the change itself, and it still asks for no limit once the room is nearly gone. |
+| The expected failures of RK1, RK2, RM1, HS1 and TF3 became ordinary tests. | As strict or more. TF3's fails with the old names. HS1's runs on one seed, where the expected failure tried up to twelve. |
+| `shifted_clock.c` takes an offset in seconds. | Nothing changes without its variable. |
+| OU6's pool of 6,000 may now be refused in part. | The same bound on memory, and a floor for those that are served. |
+| PR6 is an expected failure again, beside a count of links. | The same load. The count is 21,185 at cdc41916, against a limit of 3,600. No ordinary test asks that its writes succeed. |
+| `examiner_test.cc` and `gateway_repeats_test.cc` were split. | No line was lost. |

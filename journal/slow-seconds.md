@@ -118,3 +118,18 @@ These ran in turns on a sixth guest, from plain builds of fa223180 and of that w
 - Fewer bytes on the disk would raise `history`, and shorten the second kind of stretch. So would a disk for each node.
 - The slack should allow a higher rate, at which a write costs less. No whole hold above 650,000 a second was run with it.
 - Single turns of 12 ms, a few times a minute, were not traced.
+
+## Tried by a model that did not write it
+
+Two clusters of real processes took turns, three times each, on a very busy machine. So these are hints, and none shows a change.
+
+| | Before | After |
+|---|---|---|
+| CPU of the idle cluster, in ms a second | 44, 48, 50 | 48, 48, 53 |
+| A lone `SET`'s median, in ms | 0.12, 0.11, 0.13 | 0.12, 0.14, 0.14 |
+| A lone `GET`'s | 0.04, 0.04, 0.08 | 0.04, 0.04, 0.08 |
+| A lone `SET`'s beside 100,000 writes a second | 4.3, 4.0, 4.0 | 4.4, 4.1, 4.0 |
+| A lone `GET`'s there | 1.04, 0.08, 0.04 | 1.02, 0.04, 0.05 |
+| CPU of that run, in s | 6.4, 7.1, 7.7 | 6.2, 7.3, 8.1 |
+
+`tests/posix/round_test.cc` now holds how early a round begins. Each of its tests fails if its constant is changed.

@@ -121,3 +121,7 @@ applies to each read too. It was not timed there, where its stalls were about 2.
 
 With cold reads, the backups spent nearly as much as the merge node, in searching tables. Owners ask them as holders. So
 [the earlier guess](figures-with-long-holds.md#the-targets) that merging had not ended is probably wrong.
+
+## Tried by a model that did not write it
+
+The copies that go field by field were read against those that they replace, and give the same bytes and modes. `tercet bench` then checked every answer in six mixtures: a gateway of 0.5.0 or of this release, in front of old nodes, new ones or half of each, and after `tercet upgrade`. Each ran with local reads, and with reads among the writes. None gave an error or a wrong answer. The far beat was off, since the links were short.

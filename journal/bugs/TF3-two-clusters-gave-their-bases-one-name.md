@@ -13,3 +13,8 @@ Area: archive. Kind: bug. State: fixed.
 We did not choose to count the log of chains that have no base. A copy that starts a little later leaves such log, and then stops by itself, so that would spoil an archive that is sound.
 
 **Test.** `ArchiveHistory.TwoClustersThatBeginChainsInOneSecond*`. It replaces an expected failure that deleted the bases by hand, and so could not see a cure by names.
+
+**Tried by a model that did not write it,** with no fault found. Real processes of 0.5.0 began an archive, and went through a rolling restart and `tercet upgrade` under writes, with a base every 4 s and sweeps. A backup was killed afterwards.
+Snapshots from before and after, `verify`, restores, the feed and a standby cluster were all right. The order of names changes only between chains that agree in version and index, and so in their second too: one of those used to replace the other.
+
+A program of 0.5.0 gave no wrong row. It refuses `latest`, and its sweep deletes nothing. But the manual says that a damaged object may be deleted, so the changelog now says that these are sound.

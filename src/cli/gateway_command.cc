@@ -17,6 +17,7 @@
 #include "cli/gateway/first_process.h"
 #include "cli/gateway/home.h"
 #include "cli/gateway/process.h"
+#include "gateway/context.h"
 #include "posix/control_group.h"
 #include "posix/host.h"
 
@@ -100,9 +101,16 @@ uint64_t HeapSlack(const gateway::Options& options) {
   return std::min(64 * kMiB + options.memory_bytes / 16, spare / 2);
 }
 
+// Connections may take as much again as --memory. See journal/a-gateways-input.md.
+size_t MostClients(const gateway::Options& options) {
+  constexpr size_t kTlsBytes = 32 * kKiB;
+  return options.memory_bytes / (gateway::kConnectionBytes + (options.tls ? kTlsBytes : 0));
+}
+
 Result<> RunGateway(const GatewayFlags& flags) {
   auto options = Complete(flags);
   if (!options) return Fail(options.error());
+  options->most_clients = MostClients(options->gateway);
   options->gateway.memory_bytes -= HeapSlack(options->gateway);
   auto serving = flags.background && !IsFirstProcess() ? GoToBackground() : Result<Task>([] {});
   if (!serving) return Fail(serving.error());

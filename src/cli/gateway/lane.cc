@@ -1,7 +1,6 @@
 #include "cli/gateway/lane.h"
 
 #include "base/check.h"
-#include "gateway/context.h"
 #include "posix/connection.h"
 #include "posix/heap.h"
 #include "posix/log_sink.h"
@@ -15,12 +14,6 @@ using posix::Connection;
 
 constexpr size_t kScantRoom = 16 * kKiB;
 constexpr Duration kTrimEvery = 20ms;
-
-// Connections may take as much again as the requests and replies. See journal/a-gateways-input.md.
-size_t MostClients(const gateway::Options& options) {
-  constexpr size_t kTlsBytes = 32 * kKiB;
-  return options.memory_bytes / (gateway::kConnectionBytes + (options.tls ? kTlsBytes : 0));
-}
 
 // Accepted addresses are numeric, and only a Unix socket's has no port.
 bool IsFromThisMachine(const Address& remote) {
@@ -39,7 +32,7 @@ Lane::Lane(size_t number, std::unique_ptr<PosixRuntime> runtime, const gateway::
       door_(FrontDoor::Make(*runtime_, {.http = [this](auto stream) { http_.Accept(std::move(stream)); },
                                         .client = [this](auto stream) { Welcome(std::move(stream)); },
                                         .open_clients = [shared] { return shared->connections.load(); },
-                                        .most_clients = MostClients(options),
+                                        .most_clients = hooks_.most_clients,
                                         .undecided = hooks_.undecided})),
       connection_drain_(*runtime_, shared->fences) {
   runtime_->sockets().LimitReads([this] { return InputRoom(); });

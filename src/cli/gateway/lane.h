@@ -31,6 +31,7 @@ class Lane {
     Function<HttpResponse(std::string_view path)> page;
     Callback<Client> pass_on;                        // To another lane, or the successor.
     std::shared_ptr<std::atomic<size_t>> undecided;  // The connections at the doors of all lanes.
+    size_t most_clients = 0;                         // Of all lanes together.
   };
   // What to do with connections as they become quiet.
   struct Orders {

@@ -121,7 +121,8 @@ class Process {
                           [this](Lane::Client client) {
                             runtime_.Submit([this, client = std::move(client)]() mutable { Place(std::move(client)); });
                           },
-                      .undecided = undecided_};
+                      .undecided = undecided_,
+                      .most_clients = options_.most_clients};
     return PosixRuntime::Create(options_.runtime).and_then([&](std::unique_ptr<PosixRuntime> runtime) {
       seats_.push_back(
           {std::make_unique<Lane>(seats_.size(), std::move(runtime), options_.gateway, shared_, std::move(hooks))});

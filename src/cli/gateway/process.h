@@ -12,6 +12,7 @@ namespace tercet::cli {
 struct GatewayProcessOptions {
   gateway::Options gateway;
   PosixRuntime::Options runtime;
+  size_t most_clients = 0;
   std::string home;
   std::optional<Address> listen;
   std::optional<Address> advertise;

@@ -34,13 +34,13 @@ def test_clients_that_stop_in_a_command_hold_nobody_up_for_good(gateway):
     assert {client.line() for client in stalled} == {"+OK"}
 
 
-@pytest.mark.parametrize("silent", [False, True])
-def test_a_pool_of_6000_with_tls_is_cut_to_what_fits_in_twice_the_memory(tmp_path, silent):
+@pytest.mark.parametrize(("silent", "threads"), [(False, 2), (True, 2), (False, 1)])
+def test_a_pool_of_6000_with_tls_is_cut_to_what_fits_in_twice_the_memory(tmp_path, silent, threads):
     allow_many_files()
     with Cluster(tmp_path / "cluster", tls=True, **SHAPE) as cluster, by_hand(cluster) as gateway:
         own = cluster.dir / "tls/gateway-1"
         assert gateway.start("--memory=64MiB", f"--tls-ca-file={cluster.ca_file}", f"--tls-cert-file={own}.pem",
-                             f"--tls-key-file={own}.key")[0] == 0
+                             f"--tls-key-file={own}.key", f"--threads={threads}")[0] == 0
 
         def connect(_):
             client = Client(gateway.address, cluster.ca_file)
