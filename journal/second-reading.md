@@ -33,7 +33,7 @@ among the tests.
 |---|---|
 | `Rests.*` replaced the test of a loop's rests. | Weaker, and now mended. None went through `Runtime`, or woke the loop from another thread. `Loop.InAStreamOtherThreads*` does. The old form also passed on a busy machine with no rests at all, so this one looks at every ten turns. |
 | Two tests of `ReadsBesideAStream` moved to 16 nodes. | Weaker, and now mended. Nothing counted a narrow cluster's echoes, or the reads that its backups leave to owners. The old bounds hold there too. |
-| `TightHolders.DrainInAWave` was given a seventh merge node. | Weaker, and now mended. With the later fixes it passes with six, on nine seeds. |
+| `TightHolders.DrainInAWave` was given a seventh merge node. | Rightly so. With six, the drain is refused at once for lack of room, and `TightHolders.ADrainThat*` now holds that. We first thought that it passed with six, but had run a stale program. |
 | `MergePace` no longer lifts the pace on every tight disk. | As strict. That is the change itself, and it still asks for no limit once the room is nearly gone. |
 | The expected failures of RK1, RK2, RM1, HS1 and TF3 became ordinary tests. | As strict or more. TF3's fails with the old names. HS1's runs on one seed, where the expected failure tried up to twelve. |
 | `shifted_clock.c` takes an offset in seconds. | Nothing changes without its variable. |

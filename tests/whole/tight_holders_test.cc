@@ -134,12 +134,25 @@ TEST_F(TightHolders, ComeToRestAfterLossesInAWaveAndARestartOfAll) {
 }
 
 TEST_F(TightHolders, DrainInAWave) {
+  cluster.Add(Role::kMerge);  // Five have no room for all shards.
   Load();
   LimitDisks();
   for (const char* name : {"backup-1", "merge-1"}) {
     Overwrite(kKeysPerShard / 4);
     ASSERT_TRUE(Succeeded(cluster.Remove(name, 200s)));
   }
+  ExpectRest();
+}
+
+TEST_F(TightHolders, ADrainThatTheOthersHaveNoRoomForIsRefused) {
+  Load();
+  LimitDisks();
+  Overwrite(kKeysPerShard / 4);
+  ASSERT_TRUE(Succeeded(cluster.Remove("backup-1", 200s)));
+  Overwrite(kKeysPerShard / 4);
+  const auto removed = cluster.Remove("merge-1", 200s);
+  ASSERT_FALSE(removed);
+  EXPECT_THAT(removed.error().message, testing::HasSubstr("Start another merge node first"));
   ExpectRest();
 }
 
