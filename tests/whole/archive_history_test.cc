@@ -83,6 +83,20 @@ class ArchiveHistory : public SalvageScript {
       Start(name);
     }
   }
+  // Runs a trial and then the real cluster from `copy` and `fork`, with so many writes each, and joins their archives.
+  sim::DiskImage RunTwice(const ColdCopy& copy, const sim::DiskImage& fork, int of_trial, int of_real) {
+    sim::DiskImage both;
+    for (const auto& [value, writes] : {std::pair{"trial", of_trial}, {"real", of_real}}) {
+      StartFrom(copy);
+      archive.drive().Restore(fork);
+      for (int i = 0; i < writes; ++i) PutAll(value);
+      EXPECT_TRUE(Succeeded(archive.AwaitPresent()));
+      sim::DiskImage own = archive.drive().Save();
+      own.files.merge(both.files);
+      both = own;
+    }
+    return both;
+  }
 
   ArchiveOperator archive{cluster};
   Runtime& tool = world.AddHost("tool").Boot();
@@ -180,16 +194,7 @@ TEST_F(ArchiveHistory, TwoHistoriesInOneChainAreNamedAlsoInTheFormatOfTheLastRel
   const UnixMs shared = archive.AwaitPresent().value();
   const ColdCopy copy = StopAndCopy();
   const sim::DiskImage fork = archive.drive().Save();
-  sim::DiskImage both;
-  for (const auto& [value, writes] : {std::pair{"trial", 1}, {"real", 30}}) {
-    StartFrom(copy);
-    archive.drive().Restore(fork);
-    for (int i = 0; i < writes; ++i) PutAll(value);
-    ASSERT_TRUE(Succeeded(archive.AwaitPresent()));
-    sim::DiskImage own = archive.drive().Save();
-    own.files.merge(both.files);
-    both = own;
-  }
+  const sim::DiskImage both = RunTwice(copy, fork, 1, 30);
   StopAndCopy();
   archive.drive().Restore(both);
   const auto drop_epochs = [this](const archive::LogName& name, const auto&) {
@@ -218,16 +223,7 @@ TEST_P(TwoHistoriesInTwoChains, AreNamedByReadersAndByStatus) {
   const ColdCopy copy = StopAndCopy();
   const sim::DiskImage fork = archive.drive().Save();
   world.RunFor(400s);
-  sim::DiskImage both;
-  for (const auto& [value, writes] : {std::pair{"trial", of_copy}, {"real", of_original}}) {
-    StartFrom(copy);
-    archive.drive().Restore(fork);
-    for (int i = 0; i < writes; ++i) PutAll(value);
-    ASSERT_TRUE(Succeeded(archive.AwaitPresent()));
-    sim::DiskImage own = archive.drive().Save();
-    own.files.merge(both.files);
-    both = own;
-  }
+  const sim::DiskImage both = RunTwice(copy, fork, of_copy, of_original);
   archive.drive().Restore(both);
   world.RunFor(30s);
   EXPECT_THAT(Latest(), HasSubstr("two histories"));
