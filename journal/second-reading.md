@@ -35,7 +35,7 @@ among the tests.
 | Two tests of `ReadsBesideAStream` moved to 16 nodes. | Weaker, and now mended. Nothing counted a narrow cluster's echoes, or the reads that its backups leave to owners. The old bounds hold there too. |
 | `TightHolders.DrainInAWave` was given a seventh merge node. | Rightly so. With six, the drain is refused at once for lack of room, and `TightHolders.ADrainThat*` now holds that. We first thought that it passed with six, but had run a stale program. |
 | `MergePace` no longer lifts the pace on every tight disk. | As strict. That is the change itself, and it still asks for no limit once the room is nearly gone. |
-| The expected failures of RK1, RK2, RM1, HS1 and TF3 became ordinary tests. | As strict or more. TF3's fails with the old names. HS1's runs on one seed, where the expected failure tried up to twelve. |
+| The expected failures of RK1, RK2, RM1, HS1 and TF3 became ordinary tests. | As strict or more. TF3's fails with the old names. HS1's runs on one seed, where the expected failure tried up to twelve; it passes on twelve. |
 | `shifted_clock.c` takes an offset in seconds. | Nothing changes without its variable. |
 | OU6's pool of 6,000 may now be refused in part. | The same bound on memory, and a floor for those that are served. |
 | PR6 is an expected failure again, beside a count of links. | The same load. The count is 21,185 at cdc41916, against a limit of 3,600. No ordinary test asks that its writes succeed. |
