@@ -31,7 +31,9 @@ Lane::Lane(size_t number, std::unique_ptr<PosixRuntime> runtime, const gateway::
       http_(*runtime_, std::move(hooks_.page)),
       door_(FrontDoor::Make(*runtime_, {.http = [this](auto stream) { http_.Accept(std::move(stream)); },
                                         .client = [this](auto stream) { Welcome(std::move(stream)); },
-                                        .open_clients = [shared] { return shared->connections.load(); }})),
+                                        .open_clients = [shared] { return shared->connections.load(); },
+                                        .most_clients = hooks_.most_clients,
+                                        .undecided = hooks_.undecided})),
       connection_drain_(*runtime_, shared->fences) {
   runtime_->sockets().LimitReads([this] { return InputRoom(); });
   if (options.threads == 1) return;
