@@ -22,7 +22,7 @@ nodes were killed for 14 s. At 100k a second, with 20,000 meters and no TLS, the
 
 | Change | After the nodes were back |
 |---|---|
-| None | Still 200,000 refusals a second after 32 s, and no write was ever left out |
+| None | Still 200,000 refusals a second after 32 s, and hardly a write was left out |
 | The gateway [reads to the socket's end](../patches/read-to-end-first.patch) before it refuses | The same after 21 s |
 | That, and bars in a flat table | After 27 s all writes were still left out. The gateway was mostly idle, and replies waited for the generator |
 | The flat table alone | Still 150,000 errors a second after 27 s |
@@ -33,8 +33,8 @@ nodes were killed for 14 s. At 100k a second, with 20,000 meters and no TLS, the
 `-CLUSTERDOWN` from a gateway, a connection sends nothing until it has all its replies, and for 100 ms more.
 
 **Wrong guesses.** That the gateway need only read faster, or refuse more cheaply: either just moves the queue. The
-quarantine played no part, since no connection was closed. Nor did the deadline: the refusals go on while no request waits
-for any node.
+quarantine played no part, since no connection was closed. Nor is the deadline needed to keep it up: on one machine
+the refusals went on while every shard served.
 
 **What remains.** A client that does not back off is refused for as long as its backlog keeps a socket full. Not tried:
 

@@ -55,6 +55,7 @@ writes.
 | Bug | State |
 |---|---|
 | [A1. Repeats that the gateway did not recognise](../bugs/A1-repeats-that-the-gateway-did-not-recognise.md) | fixed in part |
+| [BL1. A backlog kept its own bars up](../bugs/BL1-a-backlog-kept-its-own-bars-up.md) | open |
 | [C1. redis-py keeps dialling a dead node](../bugs/C1-redis-py-keeps-dialling-a-dead-node.md) | fixed in part |
 | [FW1, FW2. Frameworks that hide a refusal](../bugs/FW1-FW2-frameworks-that-hide-a-refusal.md) | open |
 | [GC3. go-redis 5 gave a pipeline's late replies to other commands](../bugs/GC3-go-redis-5-gives-late-replies-to-other-commands.md) | fixed in part |

@@ -42,6 +42,7 @@ Begin a new patch with a line such as `Base: 016d6a7b. Result: No gain.`, and na
 | [ordered-memtable](ordered-memtable.patch) | 9a33f8a | Lost to the hashed memtable. | [The memtable: hashed and sorted at flush, or ordered](../memtable.md) |
 | [pause-trace](pause-trace.patch) | 54d6cec | A tracer of slow turns of the loop. | [Why slots paused](../pauses.md) |
 | [peers-first](peers-first.patch) | 4ec383a4 | A trial of the order in which a loop reads. Not kept. | [What the steps of the new write path gained, on an idle machine](../speed-step-by-step.md); [What is left in the cost and the tail of a write](../write-costs.md) |
+| [read-to-end-first](read-to-end-first.patch) | 154393da | It did not end the refusals of a client with a backlog. | [BL1. A backlog kept its own bars up](../bugs/BL1-a-backlog-kept-its-own-bars-up.md) |
 | [readers-in-every-second-round](readers-in-every-second-round.patch) | 2b509ee5 | No gain, and reads waited longer. | [A gateway serves a stream in rounds](../gateway-rounds.md) |
 | [reads-at-a-beat](reads-at-a-beat.patch) | 737470ab | No gain beyond the noise, and reads took 1 ms longer. | [What packets cost in the rollout mix](../packets.md); [Reads in stages](../staged-reads.md) |
 | [reclaim-model](reclaim-model.patch) | f571137c | A model of the ways to reclaim value files. | [What overwrites of large values cost](../large-values.md) |
