@@ -10,6 +10,7 @@ Each page says what was tried, or that nothing was. The [README](../../docs/know
 
 | Id | Page |
 |---|---|
+| BL1 | [A backlog kept its own bars up](BL1-a-backlog-kept-its-own-bars-up.md) |
 | O52 | [A backup whose link is too thin for its files never sheds them](O52-a-thin-backup-keeps-its-files.md) |
 | R32, R47 | [A start in debt, and failures that were never explained](R32-R47-a-slow-start-and-failures-never-explained.md) |
 | R35, R38, R40 | [What the controller can't do, or can't see](R35-R38-R40-what-the-controller-cannot-do.md) |
