@@ -47,3 +47,19 @@ During the outage itself a thread is fully busy too, since `RequestQueue::Retry`
 
 **Tests.** `BenchConnection.RestsAfter*`, which fails without the back-off. What remains is shown by
 `test_a_client_whose_backlog_keeps_its_socket_full_is_served_again` in `tests/known/test_gateway.py`.
+
+**A second look**, by a tester who wrote none of it. One busy machine, and one run each.
+
+- **The flat table never shrank.** 100 connections were refused on most slots in an outage, and stayed open. Half a
+  minute later the gateway held 255 MB, against 37 MB with the tree, and `--memory` counts none of it. `Expire` now
+  shrinks a table that is under an eighth full: 33 MB.
+  `test_connections_that_were_barred_on_most_slots_give_that_memory_back` fails without that.
+- **The back-off costs healthy shards their writes while others stay down.** A write node and two backups of three each
+  were killed for 32 s, under 20,000 writes a second. The old generator got 12,000 a second through, each 10 s late.
+  The new one got next to none from 18 s to 30 s into the outage, since a connection that rests first waits out the
+  deadline. It then caught up, and as few writes failed in all. Such a gap in a report is the generator's.
+- The run above was repeated: the last error came 7 s after the nodes were back, and no answer was wrong.
+- Four clients streamed `INCR`s over most slots through a 14 s outage and three reloads. No write passed a refusal or
+  ran twice.
+- No fault test is eased. Those with a gateway and the generator allow no error at all, so they fail before it would back
+  off. The exception stops the gateway, which closes a connection right after its `-CLUSTERDOWN`. The probe is unchanged.

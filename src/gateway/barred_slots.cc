@@ -92,6 +92,8 @@ void BarredSlots::OnInput() {
 
 void BarredSlots::Expire(Instant now) {
   erase_if(bars_, [this, now](const auto& entry) { return !Holds(entry.second, now); });
+  // The table never shrinks by itself, and one for all slots takes over 2 MB.
+  if (bars_.size() < bars_.bucket_count() / 8) bars_.rehash(0);
 }
 
 std::vector<ConnectionState::Barred> BarredSlots::Export() const {

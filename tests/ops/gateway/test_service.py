@@ -85,20 +85,33 @@ def test_a_local_cluster_adds_and_removes_a_gateway_and_restarts_without_refusin
         assert "none wrong" in cluster.run("bench", "--meters=100", "--rate=1k", "--duration=1s").stdout
 
 
-def test_a_gateway_keeps_to_its_memory_with_the_largest_requests_and_replies(tmp_path):
-    def mebibytes(field):
-        return int(re.search(field + r":\s*(\d+)", Path(f"/proc/{gateway.pids[-1]}/status").read_text())[1]) >> 10
+def mebibytes(gateway, field):
+    return int(re.search(field + r":\s*(\d+)", Path(f"/proc/{gateway.pids[-1]}/status").read_text())[1]) >> 10
 
+
+def test_a_gateway_keeps_to_its_memory_with_the_largest_requests_and_replies(tmp_path):
     with Cluster(tmp_path / "cluster", **SHAPE) as cluster, by_hand(cluster) as gateway:
         assert gateway.start("--memory=512MiB")[0] == 0
-        clients, before = [Client(gateway.address) for _ in range(74)], mebibytes("VmRSS")
+        clients, before = [Client(gateway.address) for _ in range(74)], mebibytes(gateway, "VmRSS")
         unfinished = "*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$16000000\r\n" + "v" * 16_000_000
         assert clients[0].ask(unfinished) == "+OK"
         for number, client in enumerate(clients):
             client.send(unfinished if number < 14 else "GET k\r\n")
         time.sleep(4)
-        grown = mebibytes("VmHWM") - before
+        grown = mebibytes(gateway, "VmHWM") - before
         assert grown <= 512
+
+
+def test_connections_that_were_barred_on_most_slots_give_that_memory_back(gateway):
+    assert gateway.start("--memory=64MiB", "--threads=4")[0] == 0
+    clients, before = [Client(gateway.address) for _ in range(40)], mebibytes(gateway, "RssAnon")
+    too_large = "*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$9000000\r\n" + "v" * 9_000_000 + "\r\n"
+    writes = [f"SET k{number} v\r\n" for number in range(30_000)]
+    with ThreadPoolExecutor() as pool:
+        for client in clients:
+            pool.submit(client.send, too_large + "".join(writes))
+            assert all(client.line().startswith("-") for _ in range(1 + len(writes)))
+    wait_until(lambda: mebibytes(gateway, "RssAnon") - before < 40, what="the gateway to free its bars")
 
 
 def test_it_warns_if_a_thread_has_no_room_for_the_largest_value(gateway):
