@@ -57,7 +57,7 @@ During the outage itself a thread is fully busy too, since `RequestQueue::Retry`
 - **The back-off costs healthy shards their writes while others stay down.** A write node and two backups of three each
   were killed for 32 s, under 20,000 writes a second. The old generator got 12,000 a second through, each 10 s late.
   The new one got next to none from 18 s to 30 s into the outage, since a connection that rests first waits out the
-  deadline. It then caught up, and as few writes failed in all. Such a gap in a report is the generator's.
+  deadline. It then caught up, and about as many writes failed in all. Such a gap in a report is the generator's.
 - The run above was repeated: the last error came 7 s after the nodes were back, and no answer was wrong.
 - Four clients streamed `INCR`s over most slots through a 14 s outage and three reloads. No write passed a refusal or
   ran twice.
