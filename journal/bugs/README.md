@@ -51,6 +51,7 @@ The case that first showed each of these no longer does, or only a part of it. I
 | R74 | [`tercet check` missed two planted faults](R74-the-check-missed-two-planted-faults.md) |
 | R84 | [Five older tests had never been seen to fail](R84-tests-never-seen-to-fail.md) |
 | SC1, SC2 | [A gateway that has lost its folder can miss a crash, or see one that does not concern it](SC1-SC2-what-a-lost-folder-still-costs.md) |
+| SB1 | [A standby shows a large second before its time](SB1-a-standby-shows-a-large-second-before-its-time.md) |
 | UK1 | [A power cut broke the archive's chains](UK1-a-power-cut-broke-the-archives-chains.md) |
 | U2 | [A failover takes a write node's debt past its limit](U2-a-failover-passes-the-debt-limit.md) |
 | U3 | [With thousands of shards, a merge node passed the formula for memory](U3-many-shards-pass-the-memory-formula.md) |
