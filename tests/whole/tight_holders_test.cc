@@ -144,6 +144,18 @@ TEST_F(TightHolders, DrainInAWave) {
   ExpectRest();
 }
 
+TEST_F(TightHolders, ADrainThatTheOthersHaveNoRoomForIsRefused) {
+  Load();
+  LimitDisks();
+  Overwrite(kKeysPerShard / 4);
+  ASSERT_TRUE(Succeeded(cluster.Remove("backup-1", 200s)));
+  Overwrite(kKeysPerShard / 4);
+  const auto removed = cluster.Remove("merge-1", 200s);
+  ASSERT_FALSE(removed);
+  EXPECT_THAT(removed.error().message, testing::HasSubstr("Start another merge node first"));
+  ExpectRest();
+}
+
 TEST_F(TightHolders, ComeToRestAfterAZoneWasAwayForLong) {
   Load();
   LimitDisks();
