@@ -242,7 +242,7 @@ testers' last fixes. It ran once, and took 126 core-hours. With nearly twice run
 show what any one change gained.
 
 **It held 2,002,613 writes a second for ten minutes through five faults and two joins, with no error of any kind and no wrong
-answer.** It missed the goals for latency and CPU, and writes came back badly after the power cut.
+answer.** It missed the goals for latency and CPU, and writes did not come back under load after the power cut.
 
 | Goal | Result |
 |---|---|
@@ -304,6 +304,8 @@ had joined, while a backup and a merge node were away. We did not trace those.
 
 All servers were cut off under the full load, from second 647 to 653, and started at 656. All shards served by 665, no
 node was blamed for its address, and status was healthy at 735. But until the load ended at 680, most writes were still
-refused, and each generator stayed 20 s behind.
+refused, and each generator stayed 20 s behind. On one machine that lasted as long as the load. It is
+[BL1](bugs/BL1-a-backlog-kept-its-own-bars-up.md): the generator repeated refused writes without ever pausing, and a gateway ends a
+bar only at a pause. The generator now backs off, which was tried on one machine only. A client that does not stays refused.
 
 The run on a thousand machines was not made, since this one missed its goals for speed.
