@@ -201,3 +201,7 @@ A second reader judged the tests that were changed with the feed's ids and the r
 - Most clocks wrong at once, slews, eras, and so the feed's gaps and errors. The feed had one reader, of one pattern, with no users and no S3.
 - A rollback of expiries, with users, or one that is interrupted. Its two known issues were avoided.
 - Stock libraries and their repeats, going back to 0.5.0, the data of older releases, an upgrade with a standby, bounds on memory, and the two stricter rules for fences.
+
+## The last check
+
+The check was repeated at the end of the work on 0.6.0. Run 64 found [SB1](bugs/SB1-a-standby-shows-a-large-second-before-its-time.md).
