@@ -36,6 +36,7 @@ These are the [journal](../README.md)'s pages on snapshots, restores and second 
 |---|---|
 | [FA1: Two standbys of one source both opened](../bugs/FA1-two-standbys-both-opened.md) | fixed in part |
 | [K37: A restore can't go on once its second has expired](../bugs/K37-a-restore-outlasted-its-second.md) | open |
+| [SB1: A standby shows a large second before its time](../bugs/SB1-a-standby-shows-a-large-second-before-its-time.md) | open |
 | [TF1: The feed could miss changes in silence](../bugs/TF1-silent-misses-of-the-feed.md) | fixed in part |
 | [UK1: A power cut broke the archive's chains](../bugs/UK1-a-power-cut-broke-the-archives-chains.md) | fixed in part |
 | [ZA4: A step back that begins no era can mix a second, or end the archive's seconds](../bugs/ZA4-steps-that-begin-no-era.md) | fixed in part |
