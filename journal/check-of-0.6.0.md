@@ -6,7 +6,7 @@ A model that had written none of 0.6.0 recorded what clients sent and got back w
 The recorder and the checker share no code with Tercet, and are not in this repository. All runs were on one machine of 32 cores, whose load was 39 to 190 from other work, so they say nothing of speed.
 
 **Result.** No run lost an acknowledged write or gave a wrong answer, and no log has a "broken invariant". Four runs of this release failed a check all the same, and are [explained below](#the-runs-that-failed).
-The check was repeated [after the speed work](#after-the-speed-work) and [with the new features](#with-the-new-features-and-a-heavy-stream), with the same result for writes and answers.
+The check was repeated [after the speed work](#after-the-speed-work) and [with the new features](#with-the-new-features-and-a-heavy-stream), with the same result for writes and answers. [The last check](#the-last-check) lost no write either, and found one wrong read at a standby cluster.
 
 ## Runs
 
@@ -204,4 +204,133 @@ A second reader judged the tests that were changed with the feed's ids and the r
 
 ## The last check
 
-The check was repeated at the end of the work on 0.6.0. Run 64 found [SB1](bugs/SB1-a-standby-shows-a-large-second-before-its-time.md).
+The check was repeated while the last changes of 0.6.0 came in, and on its final `src/`, which is that of 80aafcd6. The model that ran it had written none of `src/`.
+The earlier extensions of the rig were lost, so it wrote them anew. The machine's load was 35 to 175, so the runs say nothing of speed.
+
+**Result.** In 40 million requests, no acknowledged write was lost, and no log has a "broken invariant". One read at a standby cluster was wrong, which is the open bug [SB1](bugs/SB1-a-standby-shows-a-large-second-before-its-time.md).
+Seven other runs failed a check, and [are explained below](#what-failed-in-the-last-check). Only runs 88 to 92 had the final `src/`. Runs 75 to 87 lack one change, by which a gateway's table of bars shrinks.
+
+Unless a row says otherwise, a cluster had 256 shards, default sizes and users, and a stream of 100,000 writes a second went through the first gateway. That rate is what was offered.
+Faults came for 25 to 100 s, up to three at a time. All data was in memory-backed folders or in ext4 images there.
+
+| Kind of run | What it has |
+|---|---|
+| Lossy disks | Small memtables, and ext4 images that are shut down with no flush. Kills, power cuts, reboots, slow writes and syncs, damage, old images, wiped disks and salvages |
+| Blackouts | 1,024 shards, TLS and such disks. Every process loses power at once, with etcd and the gateways. Also wrong clocks, cut links and reloads |
+| Feed | An archive, a standby, snapshots, the feed, and one rollback after another. Wrong clocks, kills, resizes, and a repository that goes away. At the end a switch and a restore |
+| Wide | 1,024 shards, nine write nodes in three zones, and faults of any kind. The kernel is made to report round trips of 2 ms more, so that streams may keep [the far beat](far-links.md) |
+| Tight | 64 shards, small memtables, and 3,000 writes a second with large blocks. Holders have disks of 100 to 300 MB, which another program also fills |
+| Direct | 16 shards, small memtables, hand-offs after 2 s, no users, a stream of 20,000, reads at each node, and five faults at a time |
+| Outages | Shards stay down for 12 to 18 s, which is longer than the gateway's deadline. A flood of 9,000 recorded increments a second never waits for replies |
+| An upgrade | Five write nodes in three zones, an archive, a standby and the feed. It follows the changelog under the stream: the standby first, then controllers, nodes and gateways, `tercet upgrade` and a lease. Freezes and network faults come when half of the nodes are new, and kills and rollbacks at the end. The standby then takes over |
+
+| Run | Commit | Seed | What is special | Requests | Verdict |
+|---|---|---|---|---|---|
+| 48 | 6ac57672 | 131 | 16 shards, a stream of 5,000, wrong clocks, the feed, rollbacks. Then the record was falsified in 25 ways | 479,952 | Held, and the checker objected to all 25 |
+| 49 | 0.5.0 to 6ac57672 | 132 | An upgrade with 64 shards and a stream of 5,000 | 563,228 | **Shards waited for a salvage** |
+| 50 | 6ac57672 | 133 | 64 shards, TLS, no users, lossy disks, three blackouts, the feed, a stream of 10,000 | 262,206 | Held |
+| 51 | 0.5.0 to 6ac57672 | 132 | As run 49, with a rig that salvages | 1,491,817 | **Shards waited for a salvage** |
+| 52 | c140fbbc | 134 | Lossy disks | 689,339 | Held |
+| 53 | c140fbbc | 135 | Tight | 867,216 | Held |
+| 54 | c140fbbc | 136 | Wide | 499,690 | Held |
+| 55 | c140fbbc | 137 | Feed | 769,492 | Held |
+| 56 | 54fd8c40 | 138 | Blackouts | 664,607 | Held |
+| 57 | 0.5.0 to 54fd8c40 | 139 | An upgrade | 1,323,872 | Held |
+| 58 | 54fd8c40 | 140 | Direct | 766,279 | Held |
+| 59 | 54fd8c40 | 141 | Wide, TLS | 643,701 | Held |
+| 60 | 54fd8c40 | 142 | Orderly changes only | 611,793 | Held |
+| 61 | 54fd8c40 | 143 | Faults of any kind | 674,780 | **Shards waited for a salvage** |
+| 62 | 154393da | 144 | Feed, TLS | 783,386 | Held |
+| 63 | 154393da | 145 | Lossy disks, eight write nodes with far links | 659,171 | **Shards waited for a salvage** |
+| 64 | ef4088c1 | 146 | Tight, with the feed and a standby of 16 shards | 1,337,456 | **One wrong read at the standby** |
+| 65 | 0.5.0 to ef4088c1 | 147 | An upgrade with 1,024 shards | 1,412,313 | Held |
+| 66 | ef4088c1 | 148 | Blackouts | 632,433 | Held |
+| 67 | 0.5.0 to c6ebffe4 | 149 | An upgrade | 1,230,669 | Held |
+| 68 | c6ebffe4 | 150 | Blackouts | 842,980 | Held |
+| 69 | c6ebffe4 | 151 | Feed | 751,829 | Held |
+| 70 | c6ebffe4 | 152 | Wide, TLS | 548,778 | **A walk repeated keys** |
+| 71 | c6ebffe4 | 153 | Tight | 698,331 | Held |
+| 72 | c6ebffe4 | 154 | Direct | 664,081 | Held |
+| 73 | c6ebffe4 | 155 | Lossy disks | 704,754 | Held |
+| 74 | c6ebffe4 | 156 | Feed, with 1,024 shards and a standby of 256 | 631,911 | Held |
+| 75 | b51a10e2 | 157 | Outages | 1,291,941 | Held |
+| 76 | 0.5.0 to b51a10e2 | 158 | An upgrade with 1,024 shards | 1,577,259 | **A hole in the archive** |
+| 77 | b51a10e2 | 159 | Outages of 3 to 4.5 s, with a deadline of 1 s | 1,326,683 | Held |
+| 78 | b51a10e2 | 160 | Outages, wide, TLS | 1,488,128 | Held |
+| 79 | 0.5.0 to b51a10e2 | 161 | An upgrade | 1,071,437 | Held |
+| 80 | b51a10e2 | 162 | Feed | 755,339 | Held |
+| 81 | b51a10e2 | 163 | Blackouts | 550,715 | Held |
+| 82 | b51a10e2 | 164 | Orderly changes only, the feed, a stream of 30,000. Then the record was falsified in 25 ways | 494,517 | Held, and the checker objected to all 25 |
+| 83 | b51a10e2 | 165 | Lossy disks | 674,121 | Held |
+| 84 | b51a10e2 | 166 | Tight, with a flood of 3,000 | 2,023,224 | **Not healthy in 120 s** |
+| 85 | b51a10e2 | 167 | Faults of any kind | 644,376 | Held |
+| 86 | b51a10e2 | 168 | Wide | 674,649 | Held |
+| 87 | b51a10e2 | 169 | Direct | 642,530 | Held |
+| 88 | 0.5.0 to 80aafcd6 | 170 | An upgrade | 1,289,115 | Held |
+| 89 | 80aafcd6 | 171 | Outages | 1,472,475 | Held |
+| 90 | 80aafcd6 | 172 | Blackouts | 436,173 | Held |
+| 91 | 80aafcd6 | 173 | Feed, in the shape of run 76, with only freezes, cuts and restarts | 860,065 | Held |
+| 92 | 0.5.0 to 80aafcd6 | 158 | As run 76, with fewer faults after the upgrade | 1,319,782 | Held |
+
+Runs 49 and 51 had three write nodes and no zones. Runs 48 to 51 had small memtables.
+
+**The data of every release.** `tests/upgrade` opens the stored clusters of 0.1.0 to 0.5.0, and the archives and exports that it keeps. Its 36 tests on real processes passed on ef4088c1, c6ebffe4, b51a10e2 and 80aafcd6. Its 95 simulated ones passed on c6ebffe4.
+The tests of a future release were left out. A first try on 54fd8c40 failed in five tests, because we linked the program anew while they ran.
+
+### The promises, and which were checked
+
+`docs/promises.md` has 103 numbered promises. Since cdc41916 one of them has changed: `EXEC` with arguments is now an exception to replying as Valkey does. The rig's rules go by an older list of 348, which has no conditions on `EXEC`, counts, feed or rollback.
+The numbers below are those of `docs/promises.md`.
+
+| Section | Checked | Verdict | Not checked |
+|---|---|---|---|
+| Durability | 1, 3 to 5, 8 and 9, by what is read back | Held | 2, 6, 7, and `trust_disks` |
+| Writes | 1 to 4, 6 for the length of a run, and 8 | Held | 5, 7 |
+| Reads | 1 to 5 | Held at the source. SB1 at a standby | 6 |
+| Expiry and clocks | 1 to 4, with one clock wrong | Held | 5 to 8 |
+| Through a gateway | 3 to 7 and 9 | Held | 1, 2, 8, 10 |
+| Faults | 1, 3, 4, 7 to 10 and 13, and 11 for seconds | 3 was missed in four runs, as a known issue says | 2, 5, 6, 12 |
+| Resizing and overload | 1, through gateways, and 7 | Held | 2 to 6 |
+| Bounds and status | 4, as the signal for the next fault | Held | The rest |
+| The archive and exports | 1 to 4 and 10 | Held. Two faults at once left a hole | 5 to 9, 11 |
+| Restores | 1, 6, 7 and 9 | Held | 2 to 5, 8 |
+| Operators' mistakes, access and erasure | None | | All |
+
+Conditions on `EXEC`, counts, the feed and wrong clocks were checked [as before](#what-was-added). Three things are new.
+
+- **Rollbacks.** Each has 880 keys, in every combination of four first states, five mistakes and eleven later commands, which come before it or beside it. Those include a `DEL`, `UNLINK`, `GETDEL` or `DELPREFIX` of an absent key, a `SET` of the same value, and a failed condition.
+  Values, expiries and versions are compared. Three in ten rollbacks are killed at a random time, and run again. None left a key wrong. A trial whose own connection broke was given up.
+- **Order behind refusals.** From run 75 on, no write may succeed that the kernel had 100 ms before the recorder read a refusal of its connection and key or meter. The older rule looks only at the half second after the refused write. Both held. The new rule was never seen to object.
+- **Values that compress.** From run 52 on, recorded values have runs and repeats, so that the log's [skimming](the-last-microsecond.md) meets them. Every byte is compared.
+
+### What failed in the last check
+
+**A wrong read in run 64** is [SB1](bugs/SB1-a-standby-shows-a-large-second-before-its-time.md). Release 0.5.0 has it too.
+
+**Shards waited for a salvage in runs 49, 51, 61 and 63.** Each time one disk was wiped, and another member of its logs was killed within a second. Status named the cause, and from 2 to 170 shards did not serve. In run 61 that included shards whose owner had never stopped.
+This is the [known issue](../docs/known-issues.md#failover) of two faults that meet. A script that wipes one write node and kills all backups leaves 10 of 16 shards stuck on 0.5.0, cdc41916 and 54fd8c40 alike.
+In the last three runs a plain salvage freed them, and lost nothing. In run 51 it left a hole, for which the feed gave a `gap` and two rollbacks were refused.
+Run 49 got no salvage, so its keys could not all be read back, and we ended it by hand. Its record has no wrong read. It also has 432 errors in calm rounds and a feed that stops short, which we put down to the stuck shards without going through them.
+
+**A walk repeated keys in run 70.** It spanned a blackout, in which its gateway forgot the cursor. That is allowed, but the checker had not been told of this new fault. With that mended, the same record passes.
+
+**The archive got a hole of 10 s in run 76,** for one of 1,024 shards, "since no node holds its log from that far back". Half of the nodes were new, and one write node had just been restarted. Then a second was frozen for 5 s, and a third was cut off for 3 s meanwhile.
+The feed gave a `gap`, and the standby loaded that shard again and ended with every row. The promise covers the loss of one process, but the manual does not name this cause of a hole. Why no node gave the records was not found. Run 91 had 16 such faults and run 92 the same two, both on a calmer machine, and neither left a hole. They don't make this one pass.
+
+**The disks were too small in run 84.** After a merge node had been removed, 189 MiB of data lay on 261 MiB of merge nodes' disks, where the manual asks for 2.5 times the data. Status said so, and about a fifth of the stream's writes failed.
+Recorded writes got `-OVERLOADED`, as did some reads on connections that also wrote. The cluster was healthy again once the load had stopped.
+
+### What the rig adapted
+
+- A shard that asks for a salvage for 40 s fails the run, and gets a plain one, so that the rest can be checked. That came after run 49.
+- A walk may repeat keys if it spans a blackout. That came after run 70.
+- Conditions and counts may be refused while any process runs 0.5.0, and must then leave no trace.
+- A write whose error has "it was not sent" anywhere is excused as a fence, as since run 18. Such writes must never show, and nor may those that were "left out".
+- etcd and gateways keep the machine's boot clock, and a reloaded gateway's old process is ended with its cluster.
+
+### What the last check does not show
+
+- More than one machine, real delays on links, real disks, or more than a few hundred MiB. This kernel can't delay packets. We did not confirm that the far beat began in the wide runs.
+- A missing sync of the log, as a rule. Its direct writes reach an image whether or not they are synced.
+- The stream's errors were not judged, only its answers and its keys at the end. With orderly changes alone it got none.
+- Several wrong clocks, eras, S3, stock libraries, going back to 0.5.0, an upgrade with TLS, a take-over from a source that is really lost, bounds on memory, and who is relieved when.
