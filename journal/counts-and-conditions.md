@@ -87,6 +87,7 @@ Rights, versions of deleted and expired keys, binary delimiters and malformed co
 
 Counts still delayed writers on a busy machine. These are local trials at 200,000 writes a second, alternately alone and
 beside back-to-back counts of a million keys on owners. `tracker.py --rate 200k` makes the same comparison.
+On a quiet machine [they hardly did](final-figures.md#counts-beside-writes).
 
 | Load of the 32 cores | Writers' p99 alone | Beside counts | A count's median |
 |---|---|---|---|

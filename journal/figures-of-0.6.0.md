@@ -1,6 +1,6 @@
 # The figures of 0.6.0
 
-Area: speed. Kind: figures. State: current.
+Area: speed. Kind: figures. State: of its time. See [the final figures](final-figures.md).
 
 On the default path the packaged program makes 1.4 times Valkey's writes for each core-second, and 2.7 times those of
 0.5.0. The goal was twice Valkey, and it is missed. With 1,024 shards it holds a lower rate than 0.5.0 at a p99 of 25 ms.

@@ -1,6 +1,6 @@
 # The figures of 0.6.0, with long holds
 
-Area: speed. Kind: figures. State: current.
+Area: speed. Kind: figures. State: of its time. See [the final figures](final-figures.md).
 
 The default path makes 1.6 to 1.7 times Valkey's writes for each core-second. Twice is missed. Only one hold of seven
 kept a p99 of 25 ms for 36 s, and pipelined reads take twice as long as in [the earlier program](figures-of-0.6.0.md).

@@ -116,7 +116,7 @@ These ran in turns on a sixth guest, from plain builds of fa223180 and of that w
 
 - A hold that meets either cause still misses 25 ms. `compare.py` now prints the stolen time and the slow seconds.
 - Fewer bytes on the disk would raise `history`, and shorten the second kind of stretch. So would a disk for each node.
-- The slack should allow a higher rate, at which a write costs less. No whole hold above 650,000 a second was run with it.
+- The slack should allow a higher rate, at which a write costs less. [Later holds](final-figures.md#do-the-short-rests-pay) showed no net gain.
 - Single turns of 12 ms, a few times a minute, were not traced.
 
 ## Tried by a model that did not write it

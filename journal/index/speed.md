@@ -53,8 +53,9 @@ These are the [journal](../README.md)'s pages on the cost of requests, overload,
 | [Sizing](../details/sizing.md) | figures | as of 016d6a7b |
 | [The figures of release 0.1.0](../figures-of-0.1.0.md) | figures | of its time |
 | [The figures of 0.2.0](../figures-of-0.2.0.md) | figures | of its time |
-| [The figures of 0.6.0](../figures-of-0.6.0.md) | figures | current |
-| [The figures of 0.6.0, with long holds](../figures-with-long-holds.md) | figures | current |
+| [The figures of 0.6.0](../figures-of-0.6.0.md) | figures | of its time |
+| [The figures of 0.6.0, with long holds](../figures-with-long-holds.md) | figures | of its time |
+| [The final figures of 0.6.0](../final-figures.md) | figures | current |
 | [Release 0.6.0 on real machines](../fleet-of-0.6.0.md) | figures | current |
 | [Two billion keys on real machines](../fleet.md) | figures | of its time |
 | [Release 0.1.0 against its goals of scale](../scaling-of-0.1.0.md) | figures | of its time |
