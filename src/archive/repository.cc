@@ -13,6 +13,7 @@ namespace tercet::archive {
 namespace {
 
 constexpr uint32_t kFormatVersion = 1;
+constexpr std::string_view kClaimPrefix = "claimed-by-";
 // One read has the head of nearly every object.
 constexpr uint64_t kFirstReadBytes = 16 * kKiB;
 constexpr uint64_t kMostHeadBytes = 1 * kGiB;
@@ -63,14 +64,38 @@ Result<std::shared_ptr<Repository>> Repository::Claim(std::shared_ptr<ObjectStor
                                                       const Label& label) {
   auto place = Open(store, name);
   if (!place && place.error().code == Code::kNotFound) {
-    auto fresh = std::make_shared<Repository>(std::move(store), name, label);
-    const auto write = [&] { return fresh->Write(kLabelPath, Encode(label)); };
-    return fresh->CheckUnlabelled().and_then(write).map([&] { return fresh; });
+    const Repository fresh(store, name, label);
+    place = fresh.CheckUnlabelled().and_then([&] { return fresh.WriteLabel(); }).and_then([&] {
+      return Open(store, name);
+    });
   }
   if (!place || (*place)->label().cluster_id == label.cluster_id) return place;
   return Fail(Code::kInvalid,
               fmt::format("{} holds the archive of cluster {:016x}, and this is cluster {:016x}: choose another place",
                           name, (*place)->label().cluster_id, label.cluster_id));
+}
+
+// Not every store can write on a condition. So each cluster leaves a claim, then looks for others' claims, and then for
+// a label. A claim goes only after its label is there, so of two that overlap, at least one sees the other.
+Result<> Repository::WriteLabel() const {
+  const std::string own = fmt::format("{}{:016x}", kClaimPrefix, label_.cluster_id);
+  const auto write = [&](const std::vector<std::string>& names) -> Result<> {
+    const auto rival = std::ranges::find_if(names, [&own](const std::string& name) {
+      return name.starts_with(kClaimPrefix) && name != own && !name.ends_with(".part");
+    });
+    if (rival != names.end()) {
+      return Fail(
+          Code::kInvalid,
+          fmt::format("another cluster is claiming {}: choose another place. If its command was killed, delete {}",
+                      name_, Describe(*rival)));
+    }
+    const Result<Label> found = ReadLabel();
+    if (found || found.error().code != Code::kNotFound) return found.map([](const Label&) {});
+    return Write(kLabelPath, Encode(label_));
+  };
+  const Result<> written = WriteName(own).and_then([this] { return store_->List(""); }).and_then(write);
+  std::ignore = Remove(own);  // Beside a label it does no harm, and the same cluster may always try again.
+  return written;
 }
 
 // Whatever can be read needs a snapshot or a base of the first shard, and each of those names its cluster.
@@ -354,7 +379,7 @@ Result<> Repository::ReadFile(ShardId shard, const ArchivedFile& file,
 
 Result<> Repository::WriteLog(const LogName& name, const Contents& contents,
                               std::span<const std::string> bodies) const {
-  return Write(name.Path(), Encode(contents), bodies);
+  return Write(name.Path(), Encode(contents), bodies).and_then([this] { return CheckLabel(); });
 }
 
 Result<std::vector<Piece>> Repository::ReadContents(const LogName& name) const {
@@ -417,19 +442,18 @@ Result<std::vector<Receipt>> Repository::ReadReceipts() const {
 
 Result<bool> Repository::WriteFence(const PromotionFence& fence) const {
   const std::string path = fence.Path();
-  return CheckLabel().and_then([&] { return ListFences(); }).and_then([&](const auto& fences) -> Result<bool> {
+  return ListFences().and_then([&](const auto& fences) -> Result<bool> {
     if (Contains(fences, path)) return false;
-    return Write(path, "").map([] { return true; });
+    return WriteName(path).and_then([this] { return CheckLabel(); }).map([] { return true; });
   });
 }
 
+// The path may lead to an empty mount point or to another archive, and may change between any two requests.
 Result<std::vector<std::string>> Repository::ListFences() const {
-  return List("").and_then([this](std::vector<std::string> names) -> Result<std::vector<std::string>> {
-    // A folder that is not mounted would seem to have none.
-    if (!Contains(names, std::string(kLabelPath))) return Fail(Code::kUnavailable, Missing(kLabelPath).message);
+  return CheckLabel().and_then([this] { return List(""); }).and_then([this](std::vector<std::string> names) {
     std::erase_if(names,
                   [](const std::string& name) { return !name.starts_with(kFencePrefix) || name.ends_with(".part"); });
-    return names;
+    return CheckLabel().map([&names] { return std::move(names); });
   });
 }
 

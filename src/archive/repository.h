@@ -39,7 +39,7 @@ class Repository {
   // How many calls are worth making at once, and how many bytes cost less to read than to skip with another request.
   size_t width() const { return store_->width(); }
   uint64_t cheap_gap_bytes() const { return width() > 1 ? 512 * kKiB : 16 * kKiB; }
-  // Whether the label is there. It is not if a folder is not shared, or is no longer mounted.
+  // Whether this archive's label is there. It is not if a folder is not shared, is no longer mounted, or was replaced.
   Result<> CheckLabel() const;
   // Makes later listings and reads fail, so that work whose result is no longer wanted ends soon.
   void Abandon() { abandoned_ = true; }
@@ -126,6 +126,7 @@ class Repository {
     return ReadExactly(file.Path(shard), offset, size);
   }
 
+  // It succeeds only if the place is still this archive afterwards.
   Result<> WriteLog(const LogName& name, const Contents& contents, std::span<const std::string> bodies) const;
   Result<std::vector<Piece>> ReadContents(const LogName& name) const;
   Result<std::vector<Record>> ReadRecords(const Piece& piece) const;
@@ -137,7 +138,7 @@ class Repository {
   // The last of each backup. No rows depend on them, so one that is damaged is passed over.
   Result<std::vector<Receipt>> ReadReceipts() const;
 
-  // Returns false if it was there already.
+  // These two fail unless the place is this archive before and after. The first returns false if it was there already.
   Result<bool> WriteFence(const PromotionFence& fence) const;
   // Their paths.
   Result<std::vector<std::string>> ListFences() const;
@@ -169,6 +170,8 @@ class Repository {
   Result<Label> ReadLabel() const;
   // Fails if a place with no label has what is left of another cluster's archive.
   Result<> CheckUnlabelled() const;
+  // Unless another has been written meanwhile.
+  Result<> WriteLabel() const;
   Result<Snapshot> ReadSnapshotAt(const std::string& path) const;
   Result<> Write(const std::string& path, std::string_view content, std::span<const std::string> rest = {}) const;
 

@@ -14,12 +14,14 @@ namespace {
 template <class Needed>
 Result<> RemoveBefore(const Repository& place, const std::string& folder, const std::string& bound,
                       const Needed& needed, size_t most_at_once = 1) {
-  const auto leaves = place.List(folder);
+  auto leaves = place.List(folder);
   if (!leaves) return Fail(leaves.error());
-  const auto remove = [&](size_t i) {
-    const std::string path = (folder + '/').append((*leaves)[i]);
-    return path >= bound || needed((*leaves)[i]) ? Result<>() : place.Remove(path);
-  };
+  const auto path_of = [&folder](const std::string& leaf) { return (folder + '/').append(leaf); };
+  std::erase_if(*leaves, [&](const std::string& leaf) { return path_of(leaf) >= bound; });
+  if (leaves->empty()) return {};
+  // A sweep takes long, and by now the path may lead to another archive, all of whose objects would seem needless.
+  if (Result<> own = place.CheckLabel(); !own) return own;
+  const auto remove = [&](size_t i) { return needed((*leaves)[i]) ? Result<>() : place.Remove(path_of((*leaves)[i])); };
   return place.ForEach(leaves->size(), remove, most_at_once);
 }
 

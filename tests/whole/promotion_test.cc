@@ -292,6 +292,19 @@ TEST_F(Promotion, ASourceThatWasCutOffStopsWhenItLearnsAndKeepsWhatItTook) {
   EXPECT_EQ(ShardsThatTakeWrites(source), 4);
 }
 
+TEST_F(Promotion, TheFencesOfAnEarlierPlaceAreNotAmongThoseThatAreOverruled) {
+  ASSERT_NO_FATAL_FAILURE(OverruleAnInterruptedTakeOver());
+  ASSERT_TRUE(Succeeded(archive.Stop()));
+  ArchiveOperator later(source, "/later");
+  ASSERT_TRUE(Succeeded(later.Start()));
+  const std::string fence = archive::PromotionFence{7}.Path();
+  ASSERT_TRUE(later.store().Create(fence).value()->Finish());
+  world.RunFor(3s);
+  ASSERT_NO_FATAL_FAILURE(Overrule());
+  const auto place = archive::Repository::Open({std::shared_ptr<void>(), &later.store()}, "/later").value();
+  EXPECT_EQ(archive::Catalog::Read(*place).value().furthest(0).end.overruled, archive::DigestOf({fence}));
+}
+
 TEST_F(Promotion, AFollowerFencesTheSourceAfterATakeOverThatDidNotWaitButNotAfterOneThatWasGivenUp) {
   follower.reset();
   ASSERT_TRUE(Succeeded(Tool(target).TakeOver().AwaitOutput("--now")));

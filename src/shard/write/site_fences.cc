@@ -51,6 +51,8 @@ bool SiteFences::MayAcknowledge(ShardId shard) const {
 void SiteFences::FollowOrder() {
   const ArchiveOrder& order = node_.control.archive().order();
   if (std::exchange(label_id_, order.label_id) != order.label_id) look_.reset();
+  // An earlier place's fences live on only in the shards that have logged them. A stop forgets none.
+  if (label_id_ != 0 && std::exchange(found_in_, label_id_) != label_id_) found_.clear();
   if (std::exchange(lease_order_, order.lease) != order.lease) lease_order_heard_at_ = node_.runtime.Now();
   uint64_t shortest_ms = lease_order_.Binding(lease_order_.lease);
   for (const auto& [shard, logged] : logged_leases_)

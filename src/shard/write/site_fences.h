@@ -54,6 +54,7 @@ class SiteFences {
   NodeContext& node_;
   Task on_change_;
   std::vector<std::string> found_;
+  uint64_t found_in_ = 0;        // The id of their place's label.
   std::optional<AskedAt> look_;  // The start of the last that succeeded,
   uint64_t label_id_ = 0;        // in the place with this label.
   std::optional<AskedAt> look_before_fences_;
