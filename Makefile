@@ -52,7 +52,7 @@ run: all
 test-programs: configure
 	cmake -B $(BUILD) -DTERCET_NEXT_RELEASE=ON
 	cmake --build $(BUILD) --parallel $(JOBS)
-	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) cmake --build $(BUILD) --target release_0.5.0
+	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) cmake --build $(BUILD) --target release_0.5.0 release_0.6.0
 
 test: export TERCET := $(TERCET)
 test: test-programs

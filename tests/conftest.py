@@ -10,7 +10,7 @@ LONGEST = [
     "clients/gateway/test_libraries.py",
     "ops/test_memory.py",
     "ops/test_restore.py",
-    "upgrade/test_last_release.py",
+    "upgrade/test_mixed_releases.py",
     "ops/gateway/test_stops.py",
     "ops/gateway/test_reloads.py",
     "ops/test_archive.py",

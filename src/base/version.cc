@@ -10,7 +10,7 @@ std::string ToString(const VersionRange& range) {
 }
 
 const Build& ThisBuild() {
-  static const Build kBuild{TERCET_VERSION, {.oldest = 4, .newest = 5}};
+  static const Build kBuild{TERCET_VERSION, {.oldest = 4, .newest = 6}};
   return kBuild;
 }
 

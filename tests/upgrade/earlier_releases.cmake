@@ -17,5 +17,6 @@ function(earlier_release release sha256)
     EXCLUDE_FROM_ALL ON)
 endfunction()
 
-# The last release, which `make test` rolls to today's program. What the earlier ones wrote is stored beside this file.
+# The releases that `make test` rolls to today's program. What the earlier ones wrote is stored beside this file.
 earlier_release(0.5.0 c015cef66cf2a98ac9bfd74cd4e5de8cdf3c32445c3254742966545919373152)  # 128f9466
+earlier_release(0.6.0 275a508f91f0dc0e84aad2596102dfc8a372248e61959cd7c039de001a03060d)  # e838c61a

@@ -6,11 +6,13 @@ from pathlib import Path
 from support.cluster import TERCET, tercet, wait_until
 from support.needs import need
 
-NEWEST_VERSION = 5
-LAST_RELEASE, LAST_VERSION = "0.5.0", 4
+NEWEST_VERSION = 6
+# The releases that upgrade with no stop, and their format versions.
+VERSION_OF = {"0.5.0": 4, "0.6.0": 5}
+OLDEST_RELEASE = min(VERSION_OF)
 
 
-def program_of(release=LAST_RELEASE):
+def program_of(release=OLDEST_RELEASE):
     """earlier_releases.cmake builds these."""
     program = Path(TERCET).parent / f"tests/upgrade/{release}/tercet"
     need(program.exists(), f"release {release}, which the target release_{release} builds")

@@ -10,7 +10,7 @@ import pytest
 from support.cluster import Cluster, wait_until
 
 FOLDER = Path(__file__).parent
-RELEASES = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"]
+RELEASES = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"]
 # Their etcd lists the nodes' addresses, so they run where they were made, one at a time.
 PORTS = "15900-15999"
 AT_STORED_PORT = pytest.mark.xdist_group("stored")

@@ -17,7 +17,7 @@ def folder(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
 
 
-@pytest.mark.parametrize("release", ["0.4.0", "0.5.0"])
+@pytest.mark.parametrize("release", ["0.4.0", "0.5.0", "0.6.0"])
 def test_they_read_whole_and_fill_a_new_cluster(release):
     with tarfile.open(FOLDER / release / "archived.tar.xz") as archive:
         archive.extractall()

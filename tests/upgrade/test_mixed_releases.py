@@ -1,4 +1,4 @@
-"""The gateways, archives and exports of the last release."""
+"""The gateways, archives and exports of earlier releases, beside this program."""
 
 import subprocess
 import threading
@@ -12,15 +12,21 @@ from ops.gateways import Client
 from ops.test_archive import ROWS, export, listing, load, read, refusal
 from ops.test_rollback import counts, make_mistake, send
 from support.cluster import TERCET, Cluster, tercet, wait_until
-from upgrade.rolling import LAST_RELEASE, NEWEST_VERSION, in_upgrade_order, program_of, restart, upgrade
+from upgrade.rolling import NEWEST_VERSION, OLDEST_RELEASE, VERSION_OF, in_upgrade_order, program_of, restart, upgrade
 
 
 @pytest.fixture
-def cluster(tmp_path, monkeypatch):
+def release():
+    return OLDEST_RELEASE
+
+
+@pytest.fixture
+def cluster(tmp_path, monkeypatch, release):
     monkeypatch.chdir(tmp_path)
     made = Cluster(tmp_path / "cluster", gateway=1)
     try:
-        made.run("local", "up", "--port", made.port, "--shards=8", "--set=hand_off_after=1s", program=program_of())
+        made.run("local", "up", "--port", made.port, "--shards=8", "--set=hand_off_after=1s",
+                 program=program_of(release))
         made.wait_settled()
         load(made, ROWS)
         yield made
@@ -88,8 +94,9 @@ def test_a_new_node_counts_the_keys_of_an_old_one(cluster):
     assert wait_until(lambda: (reply := count()).startswith(":") and reply) == ":200"
 
 
-def test_a_client_and_the_archive_go_on_through_the_upgrade(cluster):
-    old = program_of()
+@pytest.mark.parametrize("release", VERSION_OF)
+def test_a_client_and_the_archive_go_on_through_the_upgrade(cluster, release):
+    old = program_of(release)
     cluster.run("archive", "start", "--to=history", program=old)
     before = cluster.run("snapshot", "create", "--to=history", program=old).stdout.split()[-1]
     with counting_on_one_connection(cluster):
@@ -138,7 +145,7 @@ def test_a_snapshot_after_a_purge_does_not_wait_for_an_old_backups_next_bases(cl
 def test_the_first_upgrade_names_the_nodes_that_still_run_it(cluster):
     restart(cluster, "control-1", TERCET)
     refused = cluster.run("upgrade", check=False)
-    assert refused.returncode == 1 and f"write-1 ({LAST_RELEASE})" in refused.stderr
+    assert refused.returncode == 1 and f"write-1 ({OLDEST_RELEASE})" in refused.stderr
 
 
 def test_upgrade_names_an_old_controller_that_only_the_command_lists(cluster, tmp_path):
@@ -151,7 +158,7 @@ def test_upgrade_names_an_old_controller_that_only_the_command_lists(cluster, tm
         try:
             wait_until(lambda: tercet("status", f"--control={spare}", secret, check=False).returncode == 0)
             refused = tercet("upgrade", f"--control={leader['host']}:{leader['port']},{spare}", secret, check=False)
-            assert refused.returncode == 1 and f"{spare} ({LAST_RELEASE})" in refused.stderr
+            assert refused.returncode == 1 and f"{spare} ({OLDEST_RELEASE})" in refused.stderr
         finally:
             process.kill()
 
