@@ -17,10 +17,10 @@ struct PrepareFlags {
   std::string copy;
 };
 
-Result<std::string> Prepare(Disk& disk, const PrepareFlags& flags) {
+Result<std::string> Prepare(posix::LockedFolder& disk, const PrepareFlags& flags) {
   const bool copy = !flags.copy.empty();
   const auto as_copy = [&] { return PrepareAsCopy(disk, flags.copy); };
-  auto outcome = copy ? posix::MarkPairAsCopy(disk, flags.folder).and_then(as_copy) : PrepareImage(disk);
+  auto outcome = copy ? posix::MarkPairAsCopy(disk).and_then(as_copy) : PrepareImage(disk);
   if (outcome || outcome.error().code != Code::kNotFound) return outcome;
   if (!copy) {
     return Fail(Code::kInvalid, fmt::format("{} is not the data folder of a node of a cluster. That of a controller "
@@ -36,7 +36,7 @@ Result<> RunPrepare(const PrepareFlags& flags) {
   if (std::error_code error; !std::filesystem::is_directory(flags.folder, error))
     return Fail(Code::kInvalid, fmt::format("there is no folder {}", flags.folder));
   return posix::OpenDataFolder(flags.folder)
-      .and_then([&flags](const std::unique_ptr<Disk>& disk) { return Prepare(*disk, flags); })
+      .and_then([&flags](const auto& disk) { return Prepare(*disk, flags); })
       .map([](const std::string& outcome) { fmt::print("{}\n", Printable(outcome)); });
 }
 

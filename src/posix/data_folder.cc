@@ -154,23 +154,24 @@ class PosixFile final : public File {
   std::atomic<const ColdView*> cold_ = nullptr;  // Set once `view_` is ready.
 };
 
-Result<> SyncFolderAt(const fs::path& path) {
+Result<> SyncFolderAt(const fs::path& path, const fs::path& name) {
   const Fd fd(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!fd || fsync(fd.get()) != 0) return SystemFailure("can't sync the folder", path.native());
+  if (!fd || fsync(fd.get()) != 0) return SystemFailure("can't sync the folder", name.native());
   return {};
 }
 
 // Makes `base`/`path` step by step. With `sync_existing` it also syncs the steps that were there, as a process may
-// have died between making one and syncing it.
-Result<> MakeFolders(fs::path base, const fs::path& path, bool sync_existing, mode_t mode) {
+// have died between making one and syncing it. Errors call `base` by `name`.
+Result<> MakeFolders(fs::path base, fs::path name, const fs::path& path, bool sync_existing, mode_t mode) {
   for (const fs::path& step : path) {
     const fs::path next = base / step;
     const bool made = mkdir(next.c_str(), mode) == 0;
-    if (!made && errno != EEXIST) return SystemFailure("can't make the folder", next.native());
+    if (!made && errno != EEXIST) return SystemFailure("can't make the folder", (name / step).native());
     if (made || sync_existing) {
-      if (auto synced = SyncFolderAt(base); !synced) return synced;
+      if (auto synced = SyncFolderAt(base, name); !synced) return synced;
     }
     base = next;
+    name /= step;
   }
   return {};
 }
@@ -189,42 +190,42 @@ Result<> CheckSpellingOfNewFolders(const fs::path& path, const FolderKind& kind)
   return {};
 }
 
-class DataFolder final : public Disk {
+class DataFolder final : public LockedFolder {
  public:
-  DataFolder(Fd lock, std::string root, Modes modes) : lock_(std::move(lock)), root_(std::move(root)), modes_(modes) {}
+  explicit DataFolder(PinnedFolder locked)
+      : locked_(std::move(locked)), name_(locked_.name()), root_(locked_.path()), modes_(kPrivate) {}
+  explicit DataFolder(const std::string& shared) : name_(shared), root_(shared), modes_(kShared) {}
+
+  const PinnedFolder& pinned() const override { return locked_; }
 
   Result<std::unique_ptr<File>> Open(const std::string& path, OpenMode mode) override {
     const bool direct = PastCache(mode);
     const int flags = O_CLOEXEC | (OnlyReads(mode) ? O_RDONLY : O_RDWR | O_CREAT) | (direct ? O_DIRECT : 0);
-    std::string full = Full(path);
-    Fd fd(open(full.c_str(), flags, modes_.file));
+    Fd fd(open(Full(path).c_str(), flags, modes_.file));
     if (!fd && direct && errno == EINVAL) {
       if (OnlyReads(mode)) {
         auto cached = Open(path, OpenMode::kRead);
         if (cached) (*cached)->DropCache();
         return cached;
       }
-      return Fail(Code::kIo, fmt::format("the file system of {} has no direct I/O; use ext4 or XFS", root_));
+      return Fail(Code::kIo, fmt::format("the file system of {} has no direct I/O; use ext4 or XFS", name_));
     }
-    if (!fd) return SystemFailure("can't open", full);
-    return std::make_unique<PosixFile>(std::move(fd), std::move(full), mode);
+    if (!fd) return SystemFailure("can't open", NameOf(path));
+    return std::make_unique<PosixFile>(std::move(fd), NameOf(path), mode);
   }
 
   Result<> Remove(const std::string& path) override {
-    const std::string full = Full(path);
-    if (std::remove(full.c_str()) != 0) return SystemFailure("can't remove", full);
+    if (std::remove(Full(path).c_str()) != 0) return SystemFailure("can't remove", NameOf(path));
     return {};
   }
 
   Result<> Rename(const std::string& from, const std::string& to) override {
-    const std::string old_path = Full(from);
-    const std::string new_path = Full(to);
-    if (std::rename(old_path.c_str(), new_path.c_str()) != 0) return SystemFailure("can't rename", old_path);
+    if (std::rename(Full(from).c_str(), Full(to).c_str()) != 0) return SystemFailure("can't rename", NameOf(from));
     return {};
   }
 
-  Result<> MakeFolder(const std::string& path) override { return MakeFolders(root_, path, true, modes_.folder); }
-  Result<> SyncFolder(const std::string& path) override { return SyncFolderAt(Full(path)); }
+  Result<> MakeFolder(const std::string& path) override { return MakeFolders(root_, name_, path, true, modes_.folder); }
+  Result<> SyncFolder(const std::string& path) override { return SyncFolderAt(Full(path), NameOf(path)); }
 
   Result<std::vector<std::string>> List(const std::string& path) override {
     std::vector<std::string> names;
@@ -232,7 +233,7 @@ class DataFolder final : public Disk {
     for (fs::directory_iterator entry(Full(path), error); !error && entry != fs::end(entry); entry.increment(error)) {
       names.push_back(entry->path().filename());
     }
-    if (error) return Fail(SystemError(error.value(), "can't list", Full(path)));
+    if (error) return Fail(SystemError(error.value(), "can't list", NameOf(path)));
     std::ranges::sort(names);
     return names;
   }
@@ -241,7 +242,7 @@ class DataFolder final : public Disk {
 
   Result<DiskSpace> Space() override {
     struct statvfs status {};
-    if (fstatvfs(lock_.get(), &status) != 0) return SystemFailure("can't get the free space of", root_);
+    if (statvfs(root_.c_str(), &status) != 0) return SystemFailure("can't get the free space of", name_);
     return DiskSpace{status.f_blocks * status.f_frsize, status.f_bavail * status.f_frsize};
   }
 
@@ -260,31 +261,31 @@ class DataFolder final : public Disk {
 
  private:
   std::string Full(const std::string& path) const { return root_ + "/" + path; }
+  std::string NameOf(const std::string& path) const { return name_ + "/" + path; }
 
-  Fd lock_;
+  PinnedFolder locked_;
+  std::string name_;  // For messages.
   std::string root_;
   Modes modes_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<Disk>> OpenDataFolder(const std::string& path, const FolderKind& kind) {
+Result<std::unique_ptr<LockedFolder>> OpenDataFolder(const std::string& path, const FolderKind& kind) {
   if (auto meant = CheckSpellingOfNewFolders(path, kind); !meant) return Fail(meant.error());
-  if (auto made = MakeFolders(".", path, false, kPrivate.folder); !made) return Fail(made.error());
-  Fd folder(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!folder || access(path.c_str(), W_OK) != 0)
+  if (auto made = MakeFolders(".", ".", path, false, kPrivate.folder); !made) return Fail(made.error());
+  PinnedFolder folder(path);
+  if (!folder || access(folder.path().c_str(), W_OK) != 0)
     return SystemFailure(fmt::format("can't use the {}", kind.name), path);
-  if (flock(folder.get(), LOCK_EX | LOCK_NB) != 0) {
+  if (flock(folder.fd(), LOCK_EX | LOCK_NB) != 0) {
     if (errno != EWOULDBLOCK) return SystemFailure(fmt::format("can't lock the {}", kind.name), path);
     return Fail(Code::kUnavailable, fmt::format("the {} {} is in use by another process; stop that process, "
                                                 "or give this one a folder of its own with {}",
                                                 kind.name, path, kind.flag));
   }
-  return std::make_unique<DataFolder>(std::move(folder), path, kPrivate);
+  return std::make_unique<DataFolder>(std::move(folder));
 }
 
-std::unique_ptr<Disk> OpenSharedFolder(const std::string& path) {
-  return std::make_unique<DataFolder>(Fd(), path, kShared);
-}
+std::unique_ptr<Disk> OpenSharedFolder(const std::string& path) { return std::make_unique<DataFolder>(path); }
 
 }  // namespace tercet::posix

@@ -1,6 +1,7 @@
 #include "posix/posix_runtime.h"
 
 #include <fcntl.h>
+#include <fmt/core.h>
 #include <sys/random.h>
 #include <sys/resource.h>
 #include <sys/timex.h>
@@ -35,17 +36,18 @@ constexpr unsigned kHelperThreads = 4;
 constexpr int kWorkerNiceness = 5;
 // Lets reads go first, yet leaves merges a third of a core that they share with one, as debt must drain.
 constexpr int kBackgroundNiceness = kWorkerNiceness + 3;
+constexpr Duration kLookAtFoldersEvery = 1s;
 constexpr rlim_t kReservedDescriptors = 1 << 16;
 
 class Impl final : public PosixRuntime {
  public:
-  Impl(const Options& options, std::unique_ptr<EventLoop> loop, std::unique_ptr<Disk> disk,
-       std::unique_ptr<Disk> log_disk, std::optional<Endpoint> source)
+  Impl(const Options& options, std::unique_ptr<EventLoop> loop, std::unique_ptr<LockedFolder> disk,
+       std::unique_ptr<LockedFolder> log_disk, std::optional<Endpoint> source)
       : log_from_(options.log_from),
         open_place_(options.open_place),
         loop_(std::move(loop)),
-        disk_(disk ? Watched(std::move(disk), disk_watch()) : nullptr),
-        log_disk_(log_disk ? Watched(std::move(log_disk), disk_watch()) : nullptr),
+        disk_(Adopt(std::move(disk), kDataFolder)),
+        log_disk_(Adopt(std::move(log_disk), kWalFolder)),
         pools_{{{*loop_, {.name = "tercet-log", .urgent = true}},
                 {*loop_, {"tercet-read", kReadThreads, kWorkerNiceness}},
                 {*loop_, {"tercet-flush", kFlushThreads, kWorkerNiceness}},
@@ -55,6 +57,7 @@ class Impl final : public PosixRuntime {
         helper_(*loop_, {"tercet-net", kHelperThreads}),
         network_(*this, *loop_, helper_, source) {
     loop_->SpaceTurns(options.turn_gap);
+    if (!folders_.empty()) WatchFolders();
   }
 
   // Tasks own streams and files, so they go first.
@@ -150,13 +153,39 @@ class Impl final : public PosixRuntime {
   }
 
  private:
+  std::unique_ptr<Disk> Adopt(std::unique_ptr<LockedFolder> folder, const FolderKind& kind) {
+    if (!folder) return nullptr;
+    folders_.emplace_back(&folder->pinned(), kind.name);
+    return Watched(std::move(folder), disk_watch());
+  }
+
+  // What it saves in a folder that has lost its path would be missing at the next start.
+  void WatchFolders() {
+    const auto displaced = std::make_shared<std::string>();
+    const auto look = [this, displaced] {
+      for (const auto& [folder, kind] : folders_) {
+        if (folder->Displaced()) *displaced = fmt::format("{} {}", kind, folder->name());
+      }
+    };
+    const auto judge = [this, displaced] {
+      if (displaced->empty()) return WatchFolders();
+      Halt(
+          fmt::format("the {} is no longer the folder that this process started on: a disk was mounted or unmounted "
+                      "there, or the folder was moved or removed. Nothing there was touched. Make sure that the right "
+                      "folder is in place, and start the process again",
+                      *displaced));
+    };
+    loop_->After(kLookAtFoldersEvery, [this, look, judge] { helper_.Run(look, judge); });
+  }
+
   Severity log_from_;
   decltype(Options::open_place) open_place_;
   std::unique_ptr<EventLoop> loop_;
+  std::vector<std::pair<const PinnedFolder*, std::string_view>> folders_;  // Of these two, with their kinds.
   std::unique_ptr<Disk> disk_;
   std::unique_ptr<Disk> log_disk_;
   std::array<WorkerPool, 6> pools_;  // In the order of Pool.
-  WorkerPool helper_;                // For the network's blocking calls.
+  WorkerPool helper_;                // For its own blocking calls, and the network's.
   TcpNetwork network_;
   std::unique_ptr<TerminateSignal> terminate_;
   std::array<uint64_t, 32> random_{};
@@ -182,10 +211,10 @@ Result<std::unique_ptr<PosixRuntime>> PosixRuntime::Create(Options options) {
   posix::MakeRoomForDescriptors();
   auto loop = posix::EventLoop::Create();
   if (!loop) return Fail(loop.error());
-  Result<std::unique_ptr<Disk>> disk;
+  Result<std::unique_ptr<posix::LockedFolder>> disk;
   if (!options.data_folder.empty()) disk = posix::OpenDataFolder(options.data_folder);
   if (!disk) return Fail(disk.error());
-  auto log_disk = *disk ? posix::OpenWalFolder(**disk, options.data_folder, options.wal_folder) : nullptr;
+  auto log_disk = *disk ? posix::OpenWalFolder(**disk, options.wal_folder) : nullptr;
   if (!log_disk) return Fail(log_disk.error());
   std::optional<posix::Endpoint> source;
   if (!options.source_host.empty()) {

@@ -47,10 +47,14 @@ Result<std::optional<Note>> ReadNote(const fs::path& path) {
   });
 }
 
-Result<> WriteNote(Disk& disk, const fs::path& path, const std::string& id, const fs::path& other) {
+fs::path In(const LockedFolder& folder, const fs::path& name) { return folder.pinned().path() / name; }
+
+Result<> WriteNote(LockedFolder& folder, const char* name, const std::string& id, const fs::path& other) {
   std::error_code error;
   const std::string text = fmt::format("{}\n{}\n", id, fs::absolute(other, error).native());
-  return ReplaceFile(path, text, 0600).and_then([&disk] { return disk.SyncFolder("."); });
+  return ReplaceFile(In(folder, name), text, 0600)
+      .map_error([&folder](Error error) { return folder.pinned().Named(std::move(error)); })
+      .and_then([&folder] { return folder.SyncFolder("."); });
 }
 
 Result<> RemoveAll(const fs::path& path) {
@@ -70,10 +74,10 @@ bool SameFolder(const fs::path& one, const fs::path& other) {
   return fs::equivalent(one, other, error);
 }
 
-Result<> DropCopies(Disk& wal, const fs::path& path) {
-  return RemoveAll(path / kLog)
+Result<> DropCopies(LockedFolder& wal) {
+  return RemoveAll(In(wal, kLog))
       .and_then([&wal] { return wal.SyncFolder("."); })
-      .and_then([&] { return RemoveAll(path / kPair); })
+      .and_then([&] { return RemoveAll(In(wal, kPair)); })
       .and_then([&wal] { return wal.SyncFolder("."); });
 }
 
@@ -88,7 +92,7 @@ bool DropAbandonedMove(const fs::path& data_path, const Note& move) {
       fs::exists(target / "node", error))
     return false;
   const auto wal = OpenDataFolder(target, kWalFolder);
-  return wal && DropCopies(**wal, target);
+  return wal && DropCopies(**wal);
 }
 
 // Returns how many notes are left.
@@ -102,14 +106,16 @@ size_t DropAbandonedMoves(const fs::path& data_path) {
 }
 
 // The other folder's device may be why the move was given up, so nothing waits long for it.
-void KeepDroppingAbandonedMoves(const fs::path& data_path) {
+void KeepDroppingAbandonedMoves(const LockedFolder& data) {
   std::promise<void> tried;
   const std::future<void> first_try = tried.get_future();
-  auto thread = StartThread("tercet-old-wal", [data_path, tried = std::move(tried)]() mutable {
-    size_t left = DropAbandonedMoves(data_path);
-    tried.set_value();
-    for (; left > 0; left = DropAbandonedMoves(data_path)) std::this_thread::sleep_for(2s);
-  });
+  auto thread =
+      StartThread("tercet-old-wal", [folder = PinnedFolder(data.pinned().path()), tried = std::move(tried)]() mutable {
+        const fs::path data_path = folder.path();
+        size_t left = DropAbandonedMoves(data_path);
+        tried.set_value();
+        for (; left > 0; left = DropAbandonedMoves(data_path)) std::this_thread::sleep_for(2s);
+      });
   if (!thread) return;
   thread->detach();
   first_try.wait_for(2s);
@@ -117,12 +123,12 @@ void KeepDroppingAbandonedMoves(const fs::path& data_path) {
 
 class Pairing {
  public:
-  Pairing(Disk& data, fs::path data_path, fs::path wal_path)
-      : data_(data), data_path_(std::move(data_path)), wal_path_(std::move(wal_path)) {}
+  Pairing(LockedFolder& data, fs::path wal_path)
+      : data_(data), data_path_(data.pinned().name()), wal_path_(std::move(wal_path)) {}
 
-  Result<std::unique_ptr<Disk>> Open() {
-    const auto misplaced = ReadNote(data_path_ / kPair);
-    const auto ours = misplaced.and_then([this](const auto&) { return ReadNote(data_path_ / kLog); });
+  Result<std::unique_ptr<LockedFolder>> Open() {
+    const auto misplaced = ReadNote(In(data_, kPair));
+    const auto ours = misplaced.and_then([this](const auto&) { return ReadNote(In(data_, kLog)); });
     if (!ours) return Fail(ours.error());
     if (*misplaced) {
       return Refuse("{} is no data folder: it holds the log of {}. Give that one to --data, and this one to --wal-dir",
@@ -138,17 +144,17 @@ class Pairing {
     auto wal = *ours ? OpenPaired(**ours) : MoveLog();
     // A full disk must not stop the start.
     if (wal)
-      std::ignore = ReplaceFile(wal_path_ / kUsedBy, Births(), 0600).and_then([&] { return (*wal)->SyncFolder("."); });
+      std::ignore = ReplaceFile(In(**wal, kUsedBy), Births(), 0600).and_then([&] { return (*wal)->SyncFolder("."); });
     return wal;
   }
 
  private:
   template <class... Arguments>
-  static Result<std::unique_ptr<Disk>> Refuse(fmt::format_string<Arguments...> text, Arguments&&... arguments) {
+  static Result<std::unique_ptr<LockedFolder>> Refuse(fmt::format_string<Arguments...> text, Arguments&&... arguments) {
     return Fail(Code::kInvalid, fmt::format(text, std::forward<Arguments>(arguments)...));
   }
 
-  Result<std::unique_ptr<Disk>> OpenPaired(const Note& ours) {
+  Result<std::unique_ptr<LockedFolder>> OpenPaired(const Note& ours) {
     const auto theirs = ReadNote(wal_path_ / kPair);
     if (!theirs) return Fail(theirs.error());
     if (!*theirs || (*theirs)->id != ours.id) {
@@ -175,14 +181,12 @@ class Pairing {
           data_path_.native(), wal_path_.native(), (wal_path_ / kUsedBy).native());
     }
     auto wal = DropFormerLog().and_then([this] { return OpenDataFolder(wal_path_, kWalFolder); });
-    if (wal && !SameFolder(ours.other_path, wal_path_))
-      std::ignore = WriteNote(data_, data_path_ / kLog, ours.id, wal_path_);
-    if (wal && !SameFolder(their_data, data_path_))
-      std::ignore = WriteNote(**wal, wal_path_ / kPair, ours.id, data_path_);
+    if (wal && !SameFolder(ours.other_path, wal_path_)) std::ignore = WriteNote(data_, kLog, ours.id, wal_path_);
+    if (wal && !SameFolder(their_data, data_path_)) std::ignore = WriteNote(**wal, kPair, ours.id, data_path_);
     return wal;
   }
 
-  std::string Births() const { return BirthOf(wal_path_) + BirthOf(data_path_ / kLog); }
+  std::string Births() const { return BirthOf(wal_path_) + BirthOf(In(data_, kLog)); }
 
   bool KeepsItsLogHere(const fs::path& data, const std::string& id) const {
     const std::optional<Note> note = ReadNote(data / kLog).value_or(std::nullopt);
@@ -190,7 +194,7 @@ class Pairing {
   }
 
   // Until the exchange of names the data folder has the whole log, and a move that was cut short begins again.
-  Result<std::unique_ptr<Disk>> MoveLog() {
+  Result<std::unique_ptr<LockedFolder>> MoveLog() {
     auto wal = OpenDataFolder(wal_path_, kWalFolder);
     if (!wal) return wal;
     const auto theirs = ReadNote(wal_path_ / kPair);
@@ -213,13 +217,13 @@ class Pairing {
     std::random_device random;
     const std::string id = *theirs ? (*theirs)->id : fmt::format("{}{:08x}{:08x}", kMagic, random(), random());
     return (*begun ? Result<>() : DropFormerLog())
-        .and_then([&] { return WriteNote(data_, data_path_ / kPairing, id, wal_path_); })
-        .and_then([&] { return WriteNote(**wal, wal_path_ / kPair, id, data_path_); })
+        .and_then([&] { return WriteNote(data_, kPairing, id, wal_path_); })
+        .and_then([&] { return WriteNote(**wal, kPair, id, data_path_); })
         .and_then([this] { return data_.Rename(kPairing, kMoving); })
         .and_then([this] { return data_.SyncFolder("."); })
         .and_then([&] {
           Result<> copied = CopySegments(**wal);
-          if (!copied) std::ignore = DropCopies(**wal, wal_path_).and_then([this] { return DropFormerLog(); });
+          if (!copied) std::ignore = DropCopies(**wal).and_then([this] { return DropFormerLog(); });
           return copied;
         })
         .and_then([this] { return Exchange(); })
@@ -230,19 +234,19 @@ class Pairing {
   // Puts by the note of a move to any other folder than the one with `pair`. Returns whether a move to that was begun.
   Result<bool> TurnTo(const std::optional<Note>& pair) {
     const auto put_by = [](const Note& note) { return fmt::format("{}-{}", kMoving, note.id.substr(kMagic.size())); };
-    const auto last = ReadNote(data_path_ / kMoving);
+    const auto last = ReadNote(In(data_, kMoving));
     if (!last) return Fail(last.error());
     if (*last) {
       if (pair && pair->id == (*last)->id) return true;
       if (auto kept = data_.Rename(kMoving, put_by(**last)); !kept) return Fail(kept.error());
     }
     if (!pair) return false;
-    const std::optional<Note> pairing = ReadNote(data_path_ / kPairing).value_or(std::nullopt);
+    const std::optional<Note> pairing = ReadNote(In(data_, kPairing)).value_or(std::nullopt);
     return data_.Rename(put_by(*pair), kMoving) || (pairing && pairing->id == pair->id);
   }
 
-  Result<> CopySegments(Disk& wal) {
-    const auto names = RemoveAll(wal_path_ / kLog)
+  Result<> CopySegments(LockedFolder& wal) {
+    const auto names = RemoveAll(In(wal, kLog))
                            .and_then([&wal] { return wal.MakeFolder(kLog); })
                            .and_then([this] { return data_.MakeFolder(kLog); })
                            .and_then([this] { return data_.List(kLog); });
@@ -250,7 +254,7 @@ class Pairing {
     for (const std::string& name : *names) {
       const fs::path segment = fs::path(kLog) / name;
       // std::filesystem::copy_file may take a copy that ran out of room for a whole one.
-      const Result<> copied = ReadWholeFile(data_path_ / segment, 2 * kGiB).and_then([&](const std::string& bytes) {
+      const Result<> copied = ReadWholeFile(In(data_, segment), 2 * kGiB).and_then([&](const std::string& bytes) {
         return wal.Open(segment, OpenMode::kWrite).and_then([&](const auto& file) {
           return file->Write(0, bytes).and_then([&] { return file->Sync(); });
         });
@@ -261,33 +265,33 @@ class Pairing {
   }
 
   Result<> Exchange() {
-    const fs::path log = data_path_ / kLog;
-    if (renameat2(AT_FDCWD, (data_path_ / kMoving).c_str(), AT_FDCWD, log.c_str(), RENAME_EXCHANGE) == 0) return {};
+    const fs::path log = In(data_, kLog);
+    if (renameat2(AT_FDCWD, In(data_, kMoving).c_str(), AT_FDCWD, log.c_str(), RENAME_EXCHANGE) == 0) return {};
     return SystemFailure("can't move the log out of", log.native());
   }
 
   Result<> DropFormerLog() {
-    return data_.SyncFolder(".").and_then([this] { return RemoveAll(data_path_ / kMoving); });
+    return data_.SyncFolder(".").and_then([this] { return RemoveAll(In(data_, kMoving)); });
   }
 
-  Disk& data_;
-  const fs::path data_path_;
+  LockedFolder& data_;
+  const fs::path data_path_;  // Only for messages and notes.
   const fs::path wal_path_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<Disk>> OpenWalFolder(Disk& data, const std::string& data_path, const std::string& wal_path) {
-  auto wal = Pairing(data, data_path, wal_path).Open();
-  if (wal && HasMoveNote(data).value_or(true)) KeepDroppingAbandonedMoves(data_path);
+Result<std::unique_ptr<LockedFolder>> OpenWalFolder(LockedFolder& data, const std::string& wal_path) {
+  auto wal = Pairing(data, wal_path).Open();
+  if (!wal) return Fail(data.pinned().Named(wal.error()));
+  if (HasMoveNote(data).value_or(true)) KeepDroppingAbandonedMoves(data);
   return wal;
 }
 
-Result<> MarkPairAsCopy(Disk& data, const std::string& data_path) {
-  const fs::path path = fs::path(data_path) / kLog;
-  return ReadNote(path).and_then([&](const std::optional<Note>& note) {
-    return note ? WriteNote(data, path, note->id, note->other_path) : Result<>();
-  });
+Result<> MarkPairAsCopy(LockedFolder& data) {
+  const auto note = ReadNote(In(data, kLog));
+  if (!note) return Fail(data.pinned().Named(note.error()));
+  return *note ? WriteNote(data, kLog, (*note)->id, (*note)->other_path) : Result<>();
 }
 
 }  // namespace tercet::posix

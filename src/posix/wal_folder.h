@@ -10,14 +10,14 @@
 #include <memory>
 #include <string>
 
-#include "runtime/disk.h"
+#include "posix/data_folder.h"
 
 namespace tercet::posix {
 
-// Opens the WAL folder of `data`, which is at `data_path`. If the two are not yet a pair, it moves the log there first.
+// Opens the WAL folder of `data`. If the two are not yet a pair, it moves the log there first.
 // An empty `wal_path` gives null, unless the data folder is one of a pair.
-Result<std::unique_ptr<Disk>> OpenWalFolder(Disk& data, const std::string& data_path, const std::string& wal_path);
+Result<std::unique_ptr<LockedFolder>> OpenWalFolder(LockedFolder& data, const std::string& wal_path);
 // Makes a data folder that comes from a disk image count as a copy, as one that was copied file by file does.
-Result<> MarkPairAsCopy(Disk& data, const std::string& data_path);
+Result<> MarkPairAsCopy(LockedFolder& data);
 
 }  // namespace tercet::posix

@@ -30,7 +30,7 @@ class WalFolder : public testing::Test {
   // Gives the refusal, if any.
   std::string Start(const std::string& data, const std::string& wal) {
     const auto disk = OpenDataFolder(root / data).value();
-    const auto opened = OpenWalFolder(*disk, root / data, wal.empty() ? fs::path() : root / wal);
+    const auto opened = OpenWalFolder(*disk, wal.empty() ? fs::path() : root / wal);
     return opened ? "" : opened.error().message;
   }
   void KillAMove() {
@@ -108,7 +108,7 @@ TEST_F(WalFolder, ACopyIsRefusedAtItsOriginalsOwnPath) {
 
 TEST_F(WalFolder, ADiskImageIsRefusedOnceItIsPreparedAsACopy) {
   ASSERT_EQ(Start("data", "wal"), "");
-  ASSERT_TRUE(MarkPairAsCopy(*OpenDataFolder(root / "data").value(), root / "data"));
+  ASSERT_TRUE(MarkPairAsCopy(*OpenDataFolder(root / "data").value()));
   EXPECT_THAT(Start("data", "wal"), HasSubstr("is a copy of the data folder that last used"));
 }
 
