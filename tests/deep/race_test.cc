@@ -44,8 +44,38 @@ class Race : public testing::Test {
     EXPECT_EQ(rig_.ReadAll(), rig_.contents());
   }
 
+  // Its substitute merges nothing, so the old merge's inputs are all still in place.
+  void PauseReplaceAndRestoreTheMerger() {
+    rig_.host("m1").Pause(true);
+    rig_.Place({"m2"}, {"b1"});
+    rig_.host("m2").StallPool(Pool::kMerge, true);
+    rig_.world.RunFor(30s);
+    const std::vector<RunInfo> inputs = rig_.committed().runs;
+    rig_.Place({"m1"}, {"b1"});
+    rig_.host("m1").Pause(false);
+    FinishMerge();
+    rig_.host("m2").StallPool(Pool::kMerge, false);
+    ASSERT_TRUE(rig_.Settle());
+    EXPECT_NE(rig_.committed().runs, inputs);
+    EXPECT_EQ(rig_.holder("m1").load().installs_refused, 1U);
+    EXPECT_EQ(rig_.holder("m1").load().merges_installed, 1U);
+    EXPECT_EQ(rig_.world.counter("deep.merges_carried_over"), 0U);
+    EXPECT_GE(rig_.world.counter("deep.merges_started"), 3U);  // Its own, the substitute's, and its own again.
+    EXPECT_EQ(rig_.ReadAll(), rig_.contents());
+  }
+
   Rig rig_;
 };
+
+TEST_F(Race, AMergerThatSleptThroughItsReplacementMergesAfresh) { PauseReplaceAndRestoreTheMerger(); }
+
+TEST_F(Race, AMergerThatSleptThroughItsReplacementProposesNoFinishedMerge) {
+  rig_.world.ForceChaos("deep.propose_late", true);
+  FinishMerge();
+  rig_.host("m1").Pause(true);
+  rig_.world.ForceChaos("deep.propose_late", false);
+  PauseReplaceAndRestoreTheMerger();
+}
 
 TEST_F(Race, AMergerPausedMidMergeInstallsNothing) {
   PauseReplaceAndWakeTheMerger();

@@ -103,7 +103,9 @@ void Rig::Place(const std::vector<std::string>& mergers, const std::vector<std::
     uncommitted_.push_back(manifest);
     CommitSoon();
   };
-  node(owner_).manifest_owner = node(owner_).manifest_owners->Create(kShard, placement, committed_, {append, [] {}});
+  const Epoch follows = std::exchange(served_, placement.epoch);
+  node(owner_).manifest_owner =
+      node(owner_).manifest_owners->Create(kShard, placement, follows, committed_, {append, [] {}});
   if (offering()) OfferAgain();
 }
 

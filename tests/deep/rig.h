@@ -115,6 +115,7 @@ class Rig {
   std::map<std::string, std::weak_ptr<Node>> nodes_;
   std::string owner_ = "w1";
   uint64_t epochs_ = 0;
+  Epoch served_;
   Manifest committed_;
   std::deque<Manifest> uncommitted_;
   bool commits_held_ = false;

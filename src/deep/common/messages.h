@@ -28,6 +28,7 @@ struct Publish {
   uint32_t whole_holders = 0;     // The shards with the fewest are copied first.
   std::vector<LeftOut> left_out;  // Of `manifest`. See abridge.h.
   uint64_t verify_from = 0;       // A version of the manifest. Each time that it rises, the holder verifies its copy.
+  Epoch follows;                  // The epoch before this one in the shard's log. Releases before 0.7.0 leave it out.
 };
 
 struct TreeVersion {

@@ -13,7 +13,7 @@
 namespace tercet::deep {
 
 // The duties of one shard's first merger: it admits hand-offs while the runs are in shape, and merges runs. It lives
-// through changes of epoch for as long as this process stays the first merger.
+// through changes of epoch for as long as this process is the first merger in each, and hears of each.
 class Merger final : private MergePool::Client {
  public:
   // `committed` is the holder's newest manifest: call Reconcile at once when it changes. `on_change` asks for a
@@ -22,7 +22,7 @@ class Merger final : private MergePool::Client {
   ~Merger() override;
 
   void BeginEpoch(Placement placement);
-  // Another process is the first merger now, so whatever is unfinished counts as refused.
+  // Another process is the first merger now, or may have been, so whatever is unfinished counts as refused.
   void Resign();
   void OnOffer(const Offer& offer);
   void OnStaged(const Process& from, const Staged& staged) { proposer_.OnStaged(from, staged); }

@@ -105,7 +105,7 @@ void Mirror::OnPublish(Publish publish) {
   // One meant for an earlier process of this node says nothing of the files that that process had staged.
   if (!publish.placement.HasHolder(parts_.peers.self())) return;
   if (!duties_ || epoch > manifest_epoch_) {
-    BeginEpoch(publish.placement, publish.manifest);
+    BeginEpoch(publish.placement, publish.follows, publish.manifest);
   } else if (news) {
     if (publish.manifest.version > manifest_.version + kMostLiveVersions) caught_up_ = false;
     SetManifest(std::move(publish.manifest));
@@ -121,7 +121,7 @@ void Mirror::OnPublish(Publish publish) {
 
 // An epoch's first manifest has every install that an earlier epoch committed or ever will, so it settles all that
 // was staged before.
-void Mirror::BeginEpoch(const Placement& placement, const Manifest& manifest) {
+void Mirror::BeginEpoch(const Placement& placement, Epoch follows, const Manifest& manifest) {
   if (has_manifest_ && manifest.version <= manifest_.version && !SameTree(manifest, manifest_)) {
     // Only a salvage that lost the end of the log leads here. The trees describe records that no longer exist.
     parts_.runtime.Count("deep.manifest_went_back");
@@ -139,17 +139,21 @@ void Mirror::BeginEpoch(const Placement& placement, const Manifest& manifest) {
   staging_ = {};
   staged_asked_ = false;
   verify_from_ = 0;
-  manifest_epoch_ = placement.epoch;
+  const bool missed_none = std::exchange(manifest_epoch_, placement.epoch) == follows;
   duties_ = placement;
   may_delete_ = true;
   SetManifest(manifest);
-  if (IsFirstMerger(placement, parts_.peers.self())) {
-    if (!merger_) merger_ = std::make_unique<Merger>(parts_, shard_, manifest_, trees_, [this] { Refresh(); });
-    merger_->BeginEpoch(placement);
-  } else if (merger_) {
-    merger_->Resign();
-    merger_.reset();
-  }
+  // Work passes only into the very next epoch. In one that this process has missed, another may have had its place.
+  const bool merges = IsFirstMerger(placement, parts_.peers.self());
+  if (!merges || !missed_none) ResignAsMerger();
+  if (!merges) return;
+  if (!merger_) merger_ = std::make_unique<Merger>(parts_, shard_, manifest_, trees_, [this] { Refresh(); });
+  merger_->BeginEpoch(placement);
+}
+
+void Mirror::ResignAsMerger() {
+  if (merger_) merger_->Resign();
+  merger_.reset();
 }
 
 // Of a manifest that the salvage kept, nothing was given up. Other files here may be from a later one.
@@ -281,8 +285,7 @@ void Mirror::OnReleased(const Release& release) {
   parts_.runtime.Count("deep.shards_released");
   highest_epoch_ = release.epoch;
   NoteSalvage({release.salvaged, release.kept_from, release.kept_upto}, release.kept_log, manifest_.Stamp());
-  if (merger_) merger_->Resign();
-  merger_.reset();
+  ResignAsMerger();
   duties_.reset();
   audit_.Reset();
   has_manifest_ = false;

@@ -55,7 +55,8 @@ class Mirror {
   bool kept() const { return has_manifest_ || restored_ || sweeper_.has_files() || orphan_files_.pending(); }
 
  private:
-  void BeginEpoch(const Placement& placement, const Manifest& manifest);
+  void BeginEpoch(const Placement& placement, Epoch follows, const Manifest& manifest);
+  void ResignAsMerger();
   void NoteSalvage(const Descent& descent, LogIndex kept_log, uint64_t stamp);
   void SetManifest(Manifest manifest);
   void NoteIfRestless();

@@ -80,11 +80,11 @@ ManifestOwners::ManifestOwners(Runtime& runtime, const Settings& settings, Peers
 
 ManifestOwners::~ManifestOwners() = default;
 
-std::unique_ptr<ManifestOwner> ManifestOwners::Create(ShardId shard, Placement placement, Manifest committed,
-                                                      Hooks hooks) {
+std::unique_ptr<ManifestOwner> ManifestOwners::Create(ShardId shard, Placement placement, Epoch follows,
+                                                      Manifest committed, Hooks hooks) {
   impl_->parts().reader.SetDescent(shard, committed.descent());
-  return std::make_unique<deep::ShardManifestOwner>(impl_->parts(), shard, std::move(placement), std::move(committed),
-                                                    std::move(hooks));
+  return std::make_unique<deep::ShardManifestOwner>(impl_->parts(), shard, std::move(placement), follows,
+                                                    std::move(committed), std::move(hooks));
 }
 
 bool ManifestOwners::FilesFound(ShardId shard) const {

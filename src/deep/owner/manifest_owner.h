@@ -63,7 +63,9 @@ class ManifestOwners {
     Callback<const Manifest&> append;
     Task on_readable;  // readable() rose, or what Describe says of the holders changed.
   };
-  std::unique_ptr<ManifestOwner> Create(ShardId shard, Placement placement, Manifest committed, Hooks hooks);
+  // `follows` is as in Publish.
+  std::unique_ptr<ManifestOwner> Create(ShardId shard, Placement placement, Epoch follows, Manifest committed,
+                                        Hooks hooks);
   // Whether the shard has a manifest owner, and either no files or a holder that has them all.
   bool FilesFound(ShardId shard) const;
 

@@ -13,10 +13,11 @@ constexpr size_t kMostMisses = 64;
 
 }  // namespace
 
-Publisher::Publisher(Runtime& runtime, Peers& peers, ShardId shard, Placement placement, Manifest committed)
+Publisher::Publisher(Runtime& runtime, Peers& peers, ShardId shard, Placement placement, Epoch follows,
+                     Manifest committed)
     : runtime_(runtime),
       peers_(peers),
-      message_{shard, std::move(placement), std::move(committed)},
+      message_{.shard = shard, .placement = std::move(placement), .manifest = std::move(committed), .follows = follows},
       first_version_(message_.manifest.version) {
   for (const Process& holder : message_.placement.Holders()) targets_.push_back({holder});
   NoteRuns();
@@ -56,6 +57,7 @@ void Publisher::NoteRuns() {
 // been listed from then until now.
 void Publisher::Send(const Target& target) {
   Publish publish{message_.shard, message_.placement, {}, static_cast<uint32_t>(WholeHolders().size())};
+  publish.follows = message_.follows;
   if (verify_from_ <= committed().version) publish.verify_from = verify_from_;
   const auto known = [&](const RunInfo& run) {
     return target.state && listed_since_.at(run.table.id) <= target.state->seen_version;

@@ -15,7 +15,7 @@ namespace tercet::deep {
 // Tells one epoch's holders of the committed manifest until each holds it whole, and knows what each holds.
 class Publisher {
  public:
-  Publisher(Runtime& runtime, Peers& peers, ShardId shard, Placement placement, Manifest committed);
+  Publisher(Runtime& runtime, Peers& peers, ShardId shard, Placement placement, Epoch follows, Manifest committed);
 
   const Manifest& committed() const { return message_.manifest; }
   // The manifest of this version, which has yet to commit, brings new files. Only `synced_by` are known to have them.

@@ -17,14 +17,14 @@ constexpr Duration kVerificationHoldsFor = 10s;
 
 }  // namespace
 
-ShardManifestOwner::ShardManifestOwner(ManifestOwnerParts& parts, ShardId shard, Placement placement,
+ShardManifestOwner::ShardManifestOwner(ManifestOwnerParts& parts, ShardId shard, Placement placement, Epoch follows,
                                        Manifest committed, ManifestOwners::Hooks hooks)
     : parts_(parts),
       shard_(shard),
       placement_(std::move(placement)),
       hooks_(std::move(hooks)),
       latest_(std::move(committed)),
-      publisher_(parts.runtime, parts.peers, shard, placement_, latest_),
+      publisher_(parts.runtime, parts.peers, shard, placement_, follows, latest_),
       deep_bytes_(BytesOf(latest_)),
       advance_(parts.runtime, [this] { Advance(); }),
       notify_(parts.runtime, [this] { hooks_.on_readable(); }) {

@@ -23,7 +23,7 @@ struct ManifestOwnerParts {
 
 class ShardManifestOwner final : public ManifestOwner {
  public:
-  ShardManifestOwner(ManifestOwnerParts& parts, ShardId shard, Placement placement, Manifest committed,
+  ShardManifestOwner(ManifestOwnerParts& parts, ShardId shard, Placement placement, Epoch follows, Manifest committed,
                      ManifestOwners::Hooks hooks);
   ~ShardManifestOwner() override;
 

@@ -79,7 +79,8 @@ void OwnedShard::BeginServing(const Leader& leader) {
                               [this] {
                                 if (serving()) top_->top().Forget(manifest_owner_->readable());
                               }};
-  manifest_owner_ = context_.manifest_owners.Create(shard_, leader.placement(), std::move(opening), std::move(hooks));
+  manifest_owner_ =
+      context_.manifest_owners.Create(shard_, leader.placement(), follows, std::move(opening), std::move(hooks));
   restore_desk_.SetManifestOwner(manifest_owner_.get());
   TERCET_CHECK(state_ == State::kWaiting && batches_.logged() == 0);
   state_ = State::kServing;
