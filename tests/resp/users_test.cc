@@ -77,6 +77,24 @@ TEST_F(Rights, AUserWhoIsVersionedOnlyHasNoOtherWrite) {
               ElementsAre("+OK", "+OK", "+QUEUED", "[v]", ":1"));
 }
 
+// Each word is tried both as an option and as the operand of one.
+TEST_F(Rights, NoSpellingOfSetGetsPastAVersionOrShowsAValue) {
+  const Lines vocabulary{"ifnewer", "ifeq", "ex", "nx", "xx", "get", "keepttl", "99"};
+  TestClient& client = LoggedIn("+@all %W~* versioned-only");
+  ASSERT_EQ(client.Call("SET k kept IFNEWER 200"), "+OK");
+  std::vector<Lines> commands{{"SET", "k", "v"}};
+  for (size_t i = 0; i < commands.size(); ++i) {
+    const Lines words = commands[i];
+    ASSERT_THAT(client.CallWords(words), Not(HasSubstr("kept"))) << PrintToString(words);
+    ASSERT_EQ(backend.Get("k"), "kept") << PrintToString(words);
+    for (size_t next = 0; words.size() < 7 && next < vocabulary.size(); ++next) {
+      commands.push_back(words);
+      commands.back().push_back(vocabulary[next]);
+    }
+  }
+  EXPECT_EQ(client.Call("SET k new EX get EX 99 IFNEWER 201"), "+OK");
+}
+
 TEST_F(Rights, NoTransactionWritesOnceItsUserHasBecomeVersionedOnly) {
   TestClient& client = LoggedIn("+@all ~*");
   client.Pipeline({"MULTI", "SET k v"});

@@ -7,6 +7,7 @@
 #include "resp/commands/conditions.h"
 #include "resp/commands/key_estimate.h"
 #include "resp/commands/privileges.h"
+#include "resp/commands/set_words.h"
 #include "resp/commands/versioned.h"
 #include "resp/protocol/glob.h"
 #include "store/paging.h"
@@ -29,8 +30,8 @@ KeyRange RangeOf(const Command& command, Args args) {
 }
 
 bool SetReads(Args args) {
-  return std::ranges::any_of(args.subspan(3),
-                             [](std::string_view word) { return Is(word, "get") || Is(word, "ifeq"); });
+  const Parse<SetWords> set = ParseSetWords(args);
+  return set && set->reads_value();
 }
 
 }  // namespace

@@ -1,59 +1,31 @@
 // The commands that replace whole values.
 
-#include <fmt/core.h>
-
 #include <algorithm>
 #include <array>
 
 #include "resp/commands/cell.h"
 #include "resp/commands/command_table.h"
+#include "resp/commands/set_words.h"
 
 namespace tercet::resp {
 namespace {
 
-enum class Condition : uint8_t { kAlways, kAbsent, kPresent, kEqual, kNewer };
+using Condition = SetWords::Condition;
 
-struct SetOptions {
-  Condition condition = Condition::kAlways;
-  std::string_view operand;  // Of the condition.
+struct SetOptions : SetWords {
   uint64_t version = 0;
-  bool returns_old = false;
   std::optional<Expiry> expiry;
-  bool keeps_deadline = false;
 };
 
 Parse<SetOptions> ParseSet(Args args) {
-  SetOptions set;
-  std::optional<TimeForm> form;
-  std::string_view time;
-  for (size_t i = 3; i < args.size(); ++i) {
-    const std::string_view option = args[i];
-    if (Is(option, "get")) {
-      set.returns_old = true;
-    } else if (Is(option, "nx") || Is(option, "xx")) {
-      const Condition condition = Is(option, "nx") ? Condition::kAbsent : Condition::kPresent;
-      if (set.condition != Condition::kAlways && set.condition != condition) return Wrong(kSyntaxError);
-      set.condition = condition;
-    } else if (Is(option, "ifeq") || Is(option, "ifnewer")) {
-      if (set.condition != Condition::kAlways || ++i == args.size()) return Wrong(kSyntaxError);
-      set.condition = Is(option, "ifeq") ? Condition::kEqual : Condition::kNewer;
-      set.operand = args[i];
-    } else if (Is(option, "keepttl")) {
-      if (form) return Wrong(kSyntaxError);
-      set.keeps_deadline = true;
-    } else if (const std::optional<TimeForm> named = TimeFormOf(option)) {
-      if (set.keeps_deadline || (form && form != named) || ++i == args.size()) return Wrong(kSyntaxError);
-      form = named;
-      time = args[i];
-    } else {
-      return Unsupported(fmt::format("{}: SET has no option '{}'", kSyntaxError, Excerpt(option)));
-    }
-  }
+  const Parse<SetWords> words = ParseSetWords(args);
+  if (!words) return tl::unexpected(words.error());
+  SetOptions set{*words};
   const auto version = set.condition == Condition::kNewer ? ParseUnsigned(set.operand) : 0;
   if (!version) return Wrong("ERR the version after IFNEWER is not an unsigned 64-bit integer");
   set.version = *version;
-  if (!form) return set;
-  return ParsePositiveExpiry(args[0], *form, time).map([&set](Expiry expiry) {
+  if (!set.time_form) return set;
+  return ParsePositiveExpiry(args[0], *set.time_form, set.time).map([&set](Expiry expiry) {
     set.expiry = expiry;
     return set;
   });
@@ -61,7 +33,7 @@ Parse<SetOptions> ParseSet(Args args) {
 
 template <TimeForm Form>
 Parse<SetOptions> ParseSetEx(Args args) {
-  return ParsePositiveExpiry(args[0], Form, args[2]).map([](Expiry expiry) { return SetOptions{.expiry = expiry}; });
+  return ParsePositiveExpiry(args[0], Form, args[2]).map([](Expiry expiry) { return SetOptions{{}, 0, expiry}; });
 }
 
 template <auto Parser>
@@ -70,7 +42,7 @@ Parse<Plan> PlanSet(Args args) {
     Plan plan{Needs::kState};
     if (set.keeps_deadline) plan.timing = Timing::kDeadlines;
     if (set.expiry) plan = set.expiry->PlanFor(Needs::kState);
-    if (set.returns_old || set.condition == Condition::kEqual) {
+    if (set.reads_value()) {
       plan.needs = Needs::kValue;
     } else if (!set.keeps_deadline) {
       if (set.condition == Condition::kNewer) plan.newer = set.version;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "resp/commands/command.h"
+#include "resp/commands/set_words.h"
 
 namespace tercet::resp {
 
@@ -11,12 +12,8 @@ namespace tercet::resp {
 // Requires: the command is a write, and its arity is right.
 inline bool IsHarmlessToRepeat(const Command& command, Args args) {
   if (command.verb != Verb::kSet) return command.name == "delifnewer";
-  bool versioned = false;
-  for (const std::string_view option : args.subspan(3)) {
-    if (Is(option, "get") || Is(option, "ifeq") || Is(option, "keepttl")) return false;
-    versioned |= Is(option, "ifnewer");
-  }
-  return versioned;
+  const Parse<SetWords> set = ParseSetWords(args);
+  return set && set->condition == SetWords::Condition::kNewer && !set->returns_old && !set->keeps_deadline;
 }
 
 }  // namespace tercet::resp
