@@ -43,7 +43,7 @@ TEST(RangeRows, KeepOnlyTheFirstKeysOfALargeWrite) {
   for (int i = 999; i >= 0; --i) AppendMutation(batch, {.key = fmt::format("k{:03}", i), .value = "v"}, kMiB);
   rows.Overlay(batch);
   rows.OnAnswer({Row{.key = "y"}});
-  const std::vector<Row> known = rows.Take();
+  const std::vector<Row> known = rows.Known();
   ASSERT_EQ(known.size(), 20U);
   EXPECT_EQ(known.back().key, "k019");
   EXPECT_FALSE(rows.whole());

@@ -34,14 +34,17 @@ void RangeRows::Overlay(std::span<const Entry> sorted) {
   }
 }
 
-std::vector<Row> RangeRows::Take() {
-  std::erase_if(found_, [this](const Row& row) { return !range_.Contains(row.key) || written_.contains(row.key); });
-  const auto unwritten = std::ssize(found_);
-  for (auto& [key, row] : written_) {
-    if (range_.Contains(key)) found_.emplace_back(std::move(row)).key = key;
+std::vector<Row> RangeRows::Known() const {
+  std::vector<Row> rows;
+  rows.reserve(found_.size() + written_.size());
+  std::ranges::copy_if(found_, std::back_inserter(rows),
+                       [this](const Row& row) { return range_.Contains(row.key) && !written_.contains(row.key); });
+  const auto unwritten = std::ssize(rows);
+  for (const auto& [key, row] : written_) {
+    if (range_.Contains(key)) rows.emplace_back(row).key = key;
   }
-  std::ranges::inplace_merge(found_, found_.begin() + unwritten, {}, &Row::key);
-  return std::move(found_);
+  std::ranges::inplace_merge(rows, rows.begin() + unwritten, {}, &Row::key);
+  return rows;
 }
 
 }  // namespace tercet

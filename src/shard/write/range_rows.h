@@ -20,14 +20,15 @@ class RangeRows {
   explicit RangeRows(const Query& query) : range_(*query.range), asked_(query.limit) {}
 
   void OnAnswer(std::vector<Row> rows);
-  // Call it in order for every batch that had not committed when the lookup began.
+  // Call it in order for every batch that had not committed when the lookup began. Batches may be given again,
+  // from any of them on.
   void Overlay(std::string_view entries);
   // The same for a batch that has been sorted, as one must be that many lookups wait for.
   void Overlay(std::span<const Entry> sorted);
   // Whether the rows reach the end of the range.
   bool whole() const { return whole_; }
   // The rows as far as they are known, in order. Some may not be live.
-  std::vector<Row> Take();
+  std::vector<Row> Known() const;
 
  private:
   void EndAt(const std::string& last);

@@ -245,6 +245,8 @@ WriteObstacle WriteQueue::Judge(PendingWrite& write, bool spent, WriteDeadlines:
   if (WriteObstacle obstacle = deadlines_.JudgeRows(write, rows_, start)) return obstacle;
   if (const auto refusal = write.only_deletes() ? budget.RefusalOfSize(KeyBytes(write), spent) : std::nullopt)
     return *refusal;
+  if (runtime.Chaos("write.wait_in_line_when_judged")) return WriteWait::kNextTurn;
+  if (runtime.Chaos("write.wait_in_lane_when_judged")) return WriteWait::kTime;
   return std::nullopt;
 }
 
@@ -294,7 +296,7 @@ bool WriteQueue::FindRange(PendingWrite& write) {
     range.Overlay(batches_.EntriesOf(batch));
     context_.budget.Handle(batches_.EntriesOf(batch).size());
   }
-  rows_ = range.Take();
+  rows_ = range.Known();
   context_.budget.Handle(rows_.size() * sizeof(Row));
   deadlines_.Age(rows_);
   std::erase_if(rows_, [](const Row& row) { return !row.live; });

@@ -73,6 +73,7 @@ class WriteQueue {
   // Acts on what Judge says of the first write.
   Step TryFirst(PendingWrites& writes);
   // If nothing is in its way, `rows_` and `start` are what to decide it by. `spent` is members_spent().
+  // It consumes nothing: after any wait, the write is judged again from the same lookup.
   WriteObstacle Judge(PendingWrite& write, bool spent, WriteDeadlines::Start& start);
   bool FindRows(PendingWrite& write);
   std::optional<Row> Peek(std::string_view key, uint64_t hash, const Need& need);
