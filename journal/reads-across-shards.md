@@ -86,4 +86,25 @@ Of 1,500 seeds of the simulator, 600 before these fixes and 900 after, none gave
 `tests/whole/staged_read_test.cc` now plays the shard, its partner and its holder. With one more test of the stage, it catches the
 faults of the last three rows.
 
+**Planted again (KB36).** A later reader took the table above for the present state, and nobody had shown that last sentence. So [a patch](patches/planted-faults-of-the-read-stage.patch) plants 16 faults in one build, and `$PLANT` chooses one.
+The six were indeed caught. But those tests play the shard themselves and send only queries, so the same mistakes still passed in the real shard, in a plain `GET` and in a flat batch. The first run had the stage's tests and three of `Lease.*`.
+
+| Fault | Caught before by | Test that was added |
+|---|---|---|
+| 1, 2: the stage ignores the stamp, or the lease | `OneStagedRead.IsNotConfirmed*` | `OneEarlyGet.IsNotReleased*` |
+| 3, 14: it ignores the epoch's end, everywhere or at the holder's answer | `OneStagedRead.StartsAgainIf*` | `OneEarlyGet.IsWithdrawn*`, for the first |
+| 4, 15: it caches the row of a lookup with `newer` | `OneStagedRead.CachesNoRowThat*` | |
+| 5: a short page's bundle ends a read | `ReadsAcrossShards.ABundleThatIsAShortPage*` | |
+| 6, 7: a load keeps cached rows; a row without its value is taken | `OneStagedRead.TakesNoRow*`, `.AsksTheHolder*` | |
+| 8: `OwnedShard` says that the lease lasts | Nothing | `Lease.ConfirmsNoReadFromTheMoment*` |
+| 9: it takes any echo | Nothing | `ReadsBesideMoves.*` |
+| 10: it does not end its reads' epoch | `Owner.AnAnswerFromBeforeAChangeOfEpoch*` | |
+| 11: a `GET`'s early value is released with no echo | Nothing | `OneEarlyGet.IsReleasedOnlyByTheEcho` |
+| 12: it is released when the read should start again | `ReadsAcrossShards.ADeepRowIsGone*` | `OneEarlyGet.IsWithdrawn*` |
+| 13: the epoch's end is ignored only at the echo | Nothing | `OneStagedRead.StartsAgainAtOnce*` |
+| 16: only a flat batch caches the row of a lookup with `newer` | Nothing | `OneStagedRead.CachesNoRowOfAFlatBatch*` |
+
+Fault 8 hid behind a second fence: a node refuses all reads once it believes that its lease has ended. After a leap of the wall clock that takes 3 s, and the new test reads within them.
+The test of fault 9 counts the shards' own questions, and shows no stale read, since a deposed owner still hears of its seal first. No test found a bug in the unchanged code, and the new ones passed on at least 30 other seeds.
+
 Of the batcher's tests, those of joining and waiting went with that behaviour. The stage's tests now cover a read that is too large alone, and `GET`s that are too large together.

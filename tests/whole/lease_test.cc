@@ -143,6 +143,17 @@ TEST_F(Lease, EndsForAVirtualMachineWhoseBootClockStoodStill) {
   EXPECT_FALSE(OwnerTakesWrites());
 }
 
+// The node takes some seconds to believe the leap and refuse reads outright. Until then only the echo's check stands.
+TEST_F(Lease, ConfirmsNoReadFromTheMomentThatSuchAMachineWakes) {
+  CutPowerOf(cluster.controllers());
+  ASSERT_TRUE(OwnerAnswersReads());
+  for (const std::string& name : old_nodes) cluster.host(name).Pause(true);
+  world.RunFor(kOwnerLease);
+  for (const std::string& name : old_nodes) cluster.host(name).LoseTime(kOwnerLease);
+  for (const std::string& name : old_nodes) cluster.host(name).Pause(false);
+  for (int i = 0; i < 3; ++i) EXPECT_FALSE(OwnerAnswersReads()) << i;
+}
+
 TEST_F(Lease, IsNeitherShortenedNorLengthenedByAWallClockThatJumps) {
   CutPowerOf(cluster.controllers());
   for (const Duration error : std::vector<Duration>{24h, -24h, 20min, 24h * 365 * 50, 1h}) {

@@ -234,5 +234,37 @@ TEST_F(ReadsAcrossShards, AMeterWithALargeValueIsOnlyPartlyBundled) {
   EXPECT_EQ(texts, (std::vector<std::string>{"{k}a", "1", "{k}b", large, "{k}c", "2"}));
 }
 
+class ReadsBesideMoves : public Script {
+ protected:
+  ReadsBesideMoves() : Script({.shards = 16, .writes = 3, .merges = 1, .backups = 2}) {}
+
+  uint64_t QuestionsToRead(const std::vector<std::string>& keys) {
+    const uint64_t before = world.counter("log.confirmed_by_shard");
+    for (const std::string& key : keys) EXPECT_EQ(client.Call(cluster.OwnerOf(key), {"GET", key}).ToString(), "v");
+    return world.counter("log.confirmed_by_shard") - before;
+  }
+};
+
+// The echo does not say which of the partner's epochs has changed, so it may have been the read's own.
+TEST_F(ReadsBesideMoves, AreConfirmedByTheirOwnShardOnceThePartnersStampHasChanged) {
+  std::map<std::string, Epoch> epochs;
+  for (ShardId shard = 0; shard < 16; ++shard) {
+    const std::string key = cluster.TagIn(shard);
+    Put(key, "v");
+    epochs[key] = cluster.PlacementOf(key).epoch;
+  }
+  HandOver();
+  cluster.Add(Role::kWrite);
+  world.RunFor(5s);
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  std::vector<std::string> unmoved;
+  for (const auto& [key, epoch] : epochs) {
+    if (cluster.PlacementOf(key).epoch == epoch) unmoved.push_back(key);
+  }
+  ASSERT_FALSE(unmoved.empty());
+  EXPECT_GT(QuestionsToRead(unmoved), 0U);
+  EXPECT_EQ(QuestionsToRead(unmoved), 0U);
+}
+
 }  // namespace
 }  // namespace tercet::whole::read_stage_test

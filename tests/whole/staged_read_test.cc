@@ -4,6 +4,7 @@
 
 #include "cluster/control_link.h"
 #include "shard/read/read_stage.h"
+#include "store/state.h"
 #include "time/cluster_clock.h"
 #include "top/rig.h"
 
@@ -27,6 +28,11 @@ class OneStagedRead : public testing::Test, ControlLink::Host, protected ReadSta
     node.world.RunFor(300us);
   }
   void AnswerFromDeepLevels(Row row) { std::exchange(asked, nullptr)->OnAnswer(Answer{{std::move(row)}}); }
+  void AnswerInFlatBatch(const State& state) {
+    std::string text;
+    AppendState(text, state);
+    std::exchange(asked, nullptr)->OnStates(static_cast<char>(text.size()) + text);
+  }
   void Complete(Query query, Row row) {
     Begin(std::move(query));
     ASSERT_NE(asked, nullptr);
@@ -116,6 +122,15 @@ TEST_F(OneStagedRead, StartsAgainIfItsEpochEndsBeforeTheEcho) {
   EXPECT_EQ(new_starts, 1);
 }
 
+TEST_F(OneStagedRead, StartsAgainAtOnceIfItsEpochHasEndedAndTheEchoHasAnotherStamp) {
+  Begin(get);
+  AnswerFromDeepLevels(live);
+  queue.Restart();
+  Echo(kStamp + 1);
+  EXPECT_FALSE(answer);
+  EXPECT_EQ(new_starts, 1);
+}
+
 TEST_F(OneStagedRead, StartsAgainIfItsEpochEndsBeforeTheHolderAnswers) {
   Begin(get);
   Echo();
@@ -123,6 +138,15 @@ TEST_F(OneStagedRead, StartsAgainIfItsEpochEndsBeforeTheHolderAnswers) {
   AnswerFromDeepLevels(live);
   EXPECT_FALSE(answer);
   EXPECT_EQ(new_starts, 1);
+}
+
+TEST_F(OneStagedRead, CachesNoRowOfAFlatBatchThatOnlyHadToBeOlderThanAVersion) {
+  Begin({.keys = {"k"}, .keys_only = true, .newer = {5}});
+  AnswerInFlatBatch(State{});
+  Echo();
+  ASSERT_TRUE(answer && *answer);
+  Begin(get);
+  EXPECT_NE(asked, nullptr);
 }
 
 TEST_F(OneStagedRead, CachesNoRowThatOnlyHadToBeOlderThanAVersion) {
@@ -143,6 +167,57 @@ TEST_F(OneStagedRead, TakesNoRowThatWasCachedBeforeALoad) {
   top->NoteLoaded(top->floor(), 1);
   Begin(get);
   EXPECT_NE(asked, nullptr);
+}
+
+// A plain GET hands its value to the connection at once, so only OnConfirmed stands between that and the client.
+class OneEarlyGet : public OneStagedRead, ReadListener {
+ protected:
+  // Its holder answers before the echo comes.
+  void SetUp() override {
+    stage.Get(*this, "k", std::nullopt, *this, 1);
+    stage.Flush();
+    node.world.RunFor(300us);
+    ASSERT_NE(asked, nullptr);
+    AnswerInFlatBatch({.form = Form::kPlain, .stored = "v"});
+    ASSERT_EQ(offered, "v");
+  }
+
+  std::string offered;
+  bool released = false;
+
+ private:
+  void OnRead(std::span<const Ticket>, const Result<Answer>& got) override { answer = got; }
+  bool OnFoundEarly(Ticket, std::optional<std::string_view> value, LogIndex) override {
+    offered = value.value_or("");
+    return true;
+  }
+  void OnConfirmed(Ticket) override { released = true; }
+};
+
+TEST_F(OneEarlyGet, IsReleasedOnlyByTheEcho) {
+  EXPECT_FALSE(released);
+  Echo();
+  EXPECT_TRUE(released);
+}
+
+TEST_F(OneEarlyGet, IsNotReleasedByAnEchoWithAnotherStamp) {
+  Echo(kStamp + 1);
+  EXPECT_FALSE(released);
+  EXPECT_EQ(own_questions, 1);
+}
+
+TEST_F(OneEarlyGet, IsNotReleasedWithoutALease) {
+  leased = false;
+  Echo();
+  EXPECT_FALSE(released);
+  EXPECT_EQ(own_questions, 1);
+}
+
+TEST_F(OneEarlyGet, IsWithdrawnIfItsEpochEndsBeforeTheEcho) {
+  queue.Restart();
+  Echo();
+  EXPECT_FALSE(released);
+  EXPECT_TRUE(answer.value().value().rows.at(0).withheld);
 }
 
 }  // namespace
