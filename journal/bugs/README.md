@@ -19,7 +19,50 @@ Each page says what was tried, or that nothing was. The [README](../../docs/know
 | K37 | [A restore can't go on once its second has expired](K37-a-restore-outlasted-its-second.md) |
 | FW1, FW2 | [Frameworks that hide a refusal](FW1-FW2-frameworks-that-hide-a-refusal.md) |
 | V10 | [A frozen node is found late](V9-V10-the-price-of-calm-under-overload.md) |
-| XC1 | [Quick hand-offs outran a backup](XC1-quick-hand-offs-outran-a-backup.md) |
+| KB5 and others | [Open bugs that were found in the records](KB-open-bugs-from-the-records.md) |
+| XC1, REC1 | [Quick hand-offs outran a backup](XC1-quick-hand-offs-outran-a-backup.md) |
+| TREE6 | [One crash makes a full cluster unreadable](TREE6-one-crash-makes-a-full-cluster-unreadable.md) |
+| TREE7 | [Full holders wait for each other](TREE7-full-holders-wait-for-each-other.md) |
+| TREE9 | [Nothing old expires while a merge node is awaited](TREE9-nothing-old-expires-while-a-merge-node-is-awaited.md) |
+| CR3 | [Garbage stays beside values that compress well](CR3-garbage-stays-beside-values-that-compress-well.md) |
+| TREE4 | [A backup that has fallen behind never catches up under writes](TREE4-a-backup-that-has-fallen-behind-never-catches-up-under-writes.md) |
+| REC3 | [New merge nodes leave shards with one copy while a backup is away](REC3-new-merge-nodes-leave-shards-with-one-copy-while-a-backup-is-away.md) |
+| TREE2 | [An added merge node gets nothing, and then everything](TREE2-an-added-merge-node-gets-nothing-and-then-everything.md) |
+| TREE8 | [A hot shard is chased round the merge nodes](TREE8-a-hot-shard-is-chased-round-the-merge-nodes.md) |
+| TREE3 | [A shard that has lost a file stops its neighbours](TREE3-a-shard-that-has-lost-a-file-stops-its-neighbours.md) |
+| TREE1 | [Reclaiming large values fills a merge node](TREE1-reclaiming-large-values-fills-a-merge-node.md) |
+| TREE5 | [Samples of long keys fill a merge node](TREE5-samples-of-long-keys-fill-a-merge-node.md) |
+| CR2 | [Many owners fill a backup with large values](CR2-many-owners-fill-a-backup-with-large-values.md) |
+| GATE3 | [Large replies to writes fill a gateway](GATE3-large-replies-to-writes-fill-a-gateway.md) |
+| GATE8 | [A short outage closes the pipeline of a nameless client](GATE8-a-short-outage-closes-the-pipeline-of-a-nameless-client.md) |
+| GATE10 | [An idle gateway with little memory closes a watch](GATE10-an-idle-gateway-with-little-memory-closes-a-watch.md) |
+| GATE13 | [One client's unread replies slow the others' writes](GATE13-one-clients-unread-replies-slow-the-others-writes.md) |
+| CN4 | [phpredis hides a refused transaction](CN4-phpredis-hides-a-refused-transaction.md) |
+| CN7 | [A denied MULTI lets its writes run one by one](CN7-a-denied-multi-lets-its-writes-run-one-by-one.md) |
+| LOG4 | [A backup gives up a long read of one tag](LOG4-a-backup-gives-up-a-long-read-of-one-tag.md) |
+| CN5 | [A count of a million fresh keys runs out of time](CN5-a-count-of-a-million-fresh-keys-runs-out-of-time.md) |
+| LOG5 | [Backup reads hide that the lease has run out](LOG5-backup-reads-hide-that-the-lease-has-run-out.md) |
+| LOG7 | [A backups-only scan is read on the owners](LOG7-a-backups-only-scan-is-read-on-the-owners.md) |
+| LIM2 | [A surge of reads of stored values collapses](LIM2-a-surge-of-reads-of-stored-values-collapses.md) |
+| LIM3 | [Status hides refused reads](LIM3-status-hides-refused-reads.md) |
+| WIDE2 | [A range waits for owners that have none of its keys](WIDE2-a-range-waits-for-owners-that-have-none-of-its-keys.md) |
+| WIDE3 | [A starved node is found down again and again](WIDE3-a-starved-node-is-found-down-again-and-again.md) |
+| WIDE6 | [Late nodes change the leader](WIDE6-late-nodes-change-the-leader.md) |
+| WIDE7 | [Status advises write nodes for a cost that their number causes](WIDE7-status-advises-write-nodes-for-a-cost-that-their-number-causes.md) |
+| REC2 | [A wiped disk and one restart stop shards](REC2-a-wiped-disk-and-one-restart-stop-shards.md) |
+| OUT7 | [One start on an empty mount point spoils whole disks](OUT7-one-start-on-an-empty-mount-point-spoils-whole-disks.md) |
+| OUT3 | [A renewed certificate with no chain is taken](OUT3-a-renewed-certificate-with-no-chain-is-taken.md) |
+| OU4 | [A gateway does not start on a volume with a group](OU4-a-gateway-does-not-start-on-a-volume-with-a-group.md) |
+| LOG6 | [Scans fail while a shard moves to a new process of 0.5.0](LOG6-scans-fail-while-a-shard-moves-to-a-new-process-of-0-5-0.md) |
+| OUT11 | [systemd makes a gateway's folder look new](OUT11-systemd-makes-a-gateways-folder-look-new.md) |
+| ARC4 | [A restore never starts while the store limits requests](ARC4-a-restore-never-starts-while-the-store-limits-requests.md) |
+| ARC8 | [Bases crowd the log off the link](ARC8-bases-crowd-the-log-off-the-link.md) |
+| TOOL3 | [A busy stream starves a filtered one](TOOL3-a-busy-stream-starves-a-filtered-one.md) |
+| TOOL6 | [The feed shows gaps where the archive has no hole](TOOL6-the-feed-shows-gaps-where-the-archive-has-no-hole.md) |
+| OT4 | [An expired row of a CSV file deletes the live key](OT4-an-expired-row-of-a-csv-file-deletes-the-live-key.md) |
+| OT6 | [A second standby follows a replaced site, and looks current](OT6-a-second-standby-follows-a-replaced-site-and-looks-current.md) |
+| OT7 | [At a standby, TTL goes by the clock](OT7-at-a-standby-ttl-goes-by-the-clock.md) |
+| OT5 | [A copy from images keeps the original's lease](OT5-a-copy-from-images-keeps-the-originals-lease.md) |
 
 ## Fixed in part
 

@@ -8,4 +8,4 @@ Area: gateway. Kind: bug. State: fixed in part.
 
 **SC2, writes are refused for 10 s.** Nothing tells the nodes that a crash has been fenced, so it counts at each start for 15 minutes. A gateway can tell of its stop only on an open link, which needs a login. And nodes save only the gateways that run, so after a restart of all, one node's stale word counts.
 
-**Later,** [every start asks the nodes](../every-start-asks.md). That ended SC1, and the first case of SC2. The rest is listed with the promises.
+**Later,** [every start asks the nodes](../every-start-asks.md). That ended SC1, and the first case of SC2. The rest is a known issue.

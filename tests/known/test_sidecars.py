@@ -65,3 +65,14 @@ def test_no_write_fails_while_2400_tls_links_open_to_a_node_that_has_restarted(t
     """It shows the bug only if other work takes half of the node's core."""
     errors, _ = restart_under_2400_links(tmp_path)
     promised(not errors, f"{len(errors)} writes failed: {errors[:1]}")
+
+
+@known("OUT11", seconds=15)
+def test_a_folder_is_not_new_when_systemd_has_removed_its_pid_file(cluster, gateway):
+    assert gateway.start()[0] == 0 and count(gateway.address) == ":1"
+    cluster.stop()
+    gateway.end(signal.SIGTERM)
+    (gateway.folder / "home/pid").unlink()
+    cluster.up()
+    assert gateway.start()[0] == 0
+    promised(count(gateway.address) == ":2", "a write was refused after a clean stop")
