@@ -28,11 +28,12 @@ struct TimeOfDay {
 struct NamedDeadlines {
   UnixMs first = UINT64_MAX;
   UnixMs last = 0;
+  bool followed = false;  // A later command of the write's transaction may meet a key that has got one.
 
   bool any() const { return last != 0; }
   // Zero stands for none.
   void Add(UnixMs deadline) {
-    if (deadline != 0) *this = {std::min(first, deadline), std::max(last, deadline)};
+    if (deadline != 0) *this = {std::min(first, deadline), std::max(last, deadline), followed};
   }
 };
 

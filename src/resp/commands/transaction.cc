@@ -26,6 +26,7 @@ std::optional<std::string> Transaction::Add(const Command& command, Args args) {
   reads_ |= plan->needs != Needs::kNothing;
   shows_versions_ |= plan->needs == Needs::kVersion;
   timing_ = std::max(timing_, plan->timing);
+  deadlines_.followed = deadlines_.any();
   deadlines_.Add(plan->deadline);
   if (command.guard != nullptr) ++guards_;
   const uint64_t newer = plan->needs == Needs::kNothing ? UINT64_MAX : plan->newer.value_or(0);

@@ -27,16 +27,29 @@ WriteObstacle WriteDeadlines::JudgeRows(const PendingWrite& write, std::span<Row
   auto& cluster = context_.node.clock;
   const auto has_deadline = [](const Row& row) { return row.live && row.ages(); };
   const auto in_doubt = [&](const Row& row) { return has_deadline(row) && row.expires_at <= cluster.UnsureUpTo(); };
+  const bool undecidable = NamesDeadlineInDoubt(write);
   // A busy machine may stall at any moment, and knows the time again a round trip later.
-  if ((write.counts_from_now() || std::ranges::any_of(rows, has_deadline)) && cluster.awaits_witnesses())
+  if ((write.counts_from_now() || undecidable || std::ranges::any_of(rows, has_deadline)) && cluster.awaits_witnesses())
     return AwaitTime(write);
   // That doubt may last for hours, and what has expired by the earliest time lies outside it.
   if (std::ranges::any_of(rows, in_doubt) && cluster.MayHaveSlewed() > 0s) Age(rows);
   const TimeOfDay now = write.counts_from_now() ? TimeOfDayAt(context_.node) : TimeOfDay();
   start = {now, now.StartIn(clock_.LoggedWall())};
-  if ((write.counts_from_now() && !now.known()) || std::ranges::any_of(rows, in_doubt)) return TimeUnknown();
+  if (undecidable || (write.counts_from_now() && !now.known()) || std::ranges::any_of(rows, in_doubt))
+    return TimeUnknown();
   if (!write.reads_range() && !write.only_deletes() && HasKeyThatTheArchiveLacks(rows)) return AwaitTime(write);
   return std::nullopt;
+}
+
+// A decision deletes the key if a deadline is no later than the earliest time, which is zero while the time is unknown.
+// It stores any other. That is wrong for one that has surely passed, and so is showing a value that may have expired.
+bool WriteDeadlines::NamesDeadlineInDoubt(const PendingWrite& write) const {
+  const NamedDeadlines deadlines = write.deadlines();
+  if (!write.change || !deadlines.any()) return false;
+  const ClusterClock& cluster = context_.node.clock;
+  const TimeOfDay now = TimeOfDayAt(context_.node);
+  if (!now.known() && (cluster.Earliest() == 0 || deadlines.first <= cluster.Earliest())) return true;
+  return deadlines.followed && deadlines.first <= cluster.UnsureUpTo() && deadlines.last > now.earliest;
 }
 
 // The time has fallen back, or the last owner's was ahead. A renewal would now undo what that second shows.
@@ -76,6 +89,7 @@ std::optional<Error> WriteDeadlines::RefusalOfSpan(UnixMs expires_at, const Star
 }
 
 std::optional<Error> WriteDeadlines::RefusalOf(const PendingWrite& write, UnixMs expires_at, const Start& start) const {
+  if (NamesDeadlineInDoubt(write)) return TimeUnknown();  // A stall has come since it was judged.
   if (auto refusal = RefusalOfMoment(expires_at)) return refusal;
   return write.counts_from_now() ? RefusalOfSpan(expires_at, start) : std::nullopt;
 }

@@ -38,6 +38,7 @@ class WriteDeadlines {
 
  private:
   WriteObstacle AwaitTime(const PendingWrite& write) const;
+  bool NamesDeadlineInDoubt(const PendingWrite& write) const;
   bool HasKeyThatTheArchiveLacks(std::span<const Row> rows) const;
   std::optional<Error> RefusalOfMoment(UnixMs expires_at) const;
   std::optional<Error> RefusalOfSpan(UnixMs expires_at, const Start& start) const;
