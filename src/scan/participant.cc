@@ -124,10 +124,25 @@ class ScanParticipant::Impl {
     host_.Read(read.shard, std::move(read.query), std::move(respond));
   }
 
+  // The directory learns of a tag only at its commit, so an overdue write in any shard may be one of the range.
   void On(scan::Locate locate, Responder<scan::Locate> respond) {
-    directory_.AfterListing([this, locate = std::move(locate), respond = std::move(respond)]() mutable {
-      Locate(locate, std::move(respond));
-    });
+    auto locate_then = [this, locate = std::move(locate), respond = std::move(respond)](const Result<>& ready) mutable {
+      if (!ready) return respond(Fail(ready.error()));
+      directory_.AfterListing([this, locate = std::move(locate), respond = std::move(respond)]() mutable {
+        Locate(locate, std::move(respond));
+      });
+    };
+    AwaitViews(host_.OverdueShards(), life_.Bind(std::move(locate_then)));
+  }
+
+  // Until each of the shards could be read.
+  void AwaitViews(const std::vector<ShardId>& shards, scan::Done done) {
+    scan::FanOut(shards.size(), life_.Bind([this, shards](size_t i, scan::Done one_done) {
+      host_.Pin(shards[i], 0, {}, [one_done = std::move(one_done)](Result<std::unique_ptr<ReadView>> pinned) mutable {
+        one_done(pinned ? Result<>() : Fail(pinned.error()));
+      });
+    }),
+                 std::move(done));
   }
 
   void Locate(scan::Locate& locate, Responder<scan::Locate> respond) {
@@ -154,17 +169,11 @@ class ScanParticipant::Impl {
       respond = CuttingFirst(std::move(*locate.cut), std::move(respond));
     }
     // A shard that is replaying its log is waited for here, where that holds up no write.
-    scan::FanOut(reply.first_tags && !found.by_tag ? 0 : reply.shards.size(),
-                 life_.Bind([this, shards = reply.shards, spares = locate.spares_replays](size_t i, scan::Done done) {
-                   if (spares && host_.ReadsOnBackup(shards[i])) return done({});
-                   host_.Pin(shards[i], 0, {},
-                             [done = std::move(done)](Result<std::unique_ptr<ReadView>> pinned) mutable {
-                               done(pinned ? Result<>() : Fail(pinned.error()));
-                             });
-                 }),
-                 [reply, respond = std::move(respond)](const Result<>& ready) mutable {
-                   respond(ready.map([&reply] { return std::move(reply); }));
-                 });
+    std::vector<ShardId> awaited = reply.first_tags && !found.by_tag ? std::vector<ShardId>() : reply.shards;
+    if (locate.spares_replays) std::erase_if(awaited, [this](ShardId shard) { return host_.ReadsOnBackup(shard); });
+    AwaitViews(awaited, [reply, respond = std::move(respond)](const Result<>& ready) mutable {
+      respond(ready.map([&reply] { return std::move(reply); }));
+    });
   }
 
   // Adds the cut to a reply, unless that fails.

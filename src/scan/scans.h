@@ -21,6 +21,8 @@ class ScanHost : public ScanSource {
   virtual bool ReadsOnBackup(ShardId shard) = 0;
   // Whether a write that was answered with kUncertain may still commit.
   virtual bool InDoubt() = 0;
+  // The shards in which a deadline that counts from now has long waited for its commit. Pin waits for that commit.
+  virtual std::vector<ShardId> OverdueShards() = 0;
   // Succeeds if, for each epoch, another member says after this call that it stands.
   virtual void Confirm(std::vector<ShardEpoch> epochs, Callback<Result<>> done) = 0;
   // Members that could confirm all the epochs between them, as far as this node has heard. None if it knows of none.

@@ -75,6 +75,7 @@ class FakeOwner : public ScanHost {
   LogIndex Announce(ShardId) override { return 0; }
   bool ReadsOnBackup(ShardId) override { return false; }
   bool InDoubt() override { return false; }
+  std::vector<ShardId> OverdueShards() override { return {}; }
 
   void Confirm(std::vector<ShardEpoch> epochs, Callback<Result<>> done) override {
     if (auto hook = std::exchange(before_confirm, nullptr)) hook();

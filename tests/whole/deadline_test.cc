@@ -135,6 +135,31 @@ TEST_F(Deadline, NoReadShowsTheOldValueWhileASlowCommitUsesUpTheNewOnesLife) {
   }
 }
 
+struct SlowCommit : Expiry {
+  void DelayDisks(Duration delay) {
+    for (const std::string& node : cluster.Nodes()) cluster.host(node).drive().faults().delay = delay;
+  }
+};
+
+// No owner's directory knows of the tag before the commit.
+TEST_F(SlowCommit, NoScanAcrossShardsMissesANewTagWhoseLifeIsRunning) {
+  for (ShardId shard = 0; shard < 4; ++shard) Put("other:" + cluster.TagIn(shard), "v");
+  for (const check::Source source : {check::Source::kOwner, check::Source::kBackup}) {
+    const std::string stem = source == check::Source::kOwner ? "first:" : "second:";
+    const std::string key = stem + "{new}";
+    Client reader(cluster, source);
+    ASSERT_EQ(reader.Insist(Prefix(stem)).error, "");
+    world.RunFor(2s);
+    DelayDisks(600ms);
+    const auto write = Begin(client, Expiring(Set(key, "v"), 3s), cluster.OwnerOf(key));
+    world.RunFor(400ms);
+    ASSERT_FALSE(*write);
+    DelayDisks(0s);
+    EXPECT_THAT(reader.Run(Prefix(stem)).keys, testing::ElementsAre(key));
+    world.RunFor(5s);
+  }
+}
+
 struct BriefScans : Expiry {
   BriefScans() : Expiry({.settings = {.request_timeout = 500ms, .direct_clients = true}}) {}
 };

@@ -230,6 +230,10 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
     std::erase_if(in_doubt_, [](OwnedShard* shard) { return !shard->batches().in_doubt() || shard->elsewhere(); });
     return !in_doubt_.empty();
   }
+  std::vector<ShardId> OverdueShards() override {
+    std::erase_if(overdue_, [this](ShardId shard) { return !Of(shard).batches().overdue() || Of(shard).elsewhere(); });
+    return overdue_;
+  }
   bool Leased(const std::vector<ShardEpoch>& epochs) const {
     const auto& lease = node_.map().lease;
     const auto included = [&lease](const ShardEpoch& each) { return lease.Includes(each.shard, each.epoch); };
@@ -398,8 +402,9 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
   }
 
   void Tick() {
-    shards_.ForEachInTurn([this](ShardId, OwnedShard& shard) {
+    shards_.ForEachInTurn([this](ShardId id, OwnedShard& shard) {
       shard.Tick();
+      if (shard.batches().overdue() && !Contains(overdue_, id)) overdue_.push_back(id);
       if (shard.batches().in_doubt() && !Contains(in_doubt_, &shard)) in_doubt_.push_back(&shard);
     });
     MeasureDebt();
@@ -435,6 +440,7 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
   ByShard<OwnedShard> shards_;
   ShardList waiting_;                  // Those whose queues may move.
   std::vector<OwnedShard*> in_doubt_;  // Doubt begins only at a tick.
+  std::vector<ShardId> overdue_;       // So does this.
   size_t turn_ = 0;
   mutable bool was_full_ = false;  // Someone has been told so, and waits for OnAccepting.
   bool queue_timer_set_ = false;
