@@ -93,10 +93,10 @@ earlier and sets it by the later. The code is in `src/cluster/cluster_clock*`.
 ### After a power cut
 
 Wall clocks start from their hardware clocks, which may all be wrong alike. So a node saves in `node/time-synced` whether the kernel called its clock synced. If it did, that clock has no vote
-after a start until a time daemon has it within 2 s again, or five minutes have passed. While most clocks have no vote, the time is unknown: keys with deadlines and relative expiries get `-CLUSTERDOWN`,
+after a start until a time daemon has it within 2 s again, or it agrees with a settled time. While most clocks have no vote, the time is unknown: keys with deadlines and relative expiries get `-CLUSTERDOWN`,
 and other keys are served. `tercet confirm-time` ends the wait. The packaged units also start after `time-sync.target`, which waits for the sync if `chrony-wait` or `systemd-time-wait-sync` is enabled.
 
-With no time daemon, or after the five minutes, clocks that are wrong by under a day can't be told from a longer or shorter stop, unless they are behind the time that the cluster last knew.
+With no time daemon, a stop of over five minutes needs `tercet confirm-time`. Clocks that are wrong by less can't be told from a longer or shorter stop, unless they are behind the time that the cluster last knew.
 Deadlines are then set and pass, and seconds are archived, by those clocks.
 
 ### A time in doubt
@@ -136,7 +136,7 @@ has another machine confirm its owner's time. A node whose steady time strays fr
 cut off from most machines widens its uncertainty as time passes.
 
 After a power cut, all wall clocks may be wrong alike. So a clock that a time daemon kept before has no vote until it is
-synced again, or five minutes have passed.
+synced again, or agrees with a settled time.
 
 ### A time in doubt
 

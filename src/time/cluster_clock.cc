@@ -29,14 +29,14 @@ ClusterClock::ClusterClock(Runtime& runtime, Peers& peers, const ControlLink& co
               [this](const Question& question, const Result<ClockReading>& reading) { OnAnswer(question, reading); }),
       machine_count_(runtime),
       memory_(runtime),
-      awaits_sync_until_(memory_.synced() ? std::optional(runtime.Now() + kLongestWait) : std::nullopt),
+      awaits_sync_(memory_.synced()),
       looked_at_(runtime.Now()),
       confirmed_at_(looked_at_),
       own_wall_at_look_(OwnWall()),
       own_wall_compared_(own_wall_at_look_),
       ticker_(runtime, kPollEvery / kLooksPerPoll, [this] { Look(); }) {
   WatchTimeDaemon();
-  if (awaits_sync_until_) runtime.Log(Severity::kWarning, "this machine's clock has no vote until it is synced");
+  if (awaits_sync_) runtime.Log(Severity::kWarning, "this machine's clock has no vote until it is synced");
   peers.Serve<AskWallClock>(
       life_.Bind([this](const Process&, const AskWallClock&, Responder<AskWallClock> respond) { respond(Answer()); }));
   peers.On<TrustWallClocks>(life_.Bind([this](const Process&, const TrustWallClocks&) { OnTrust(); }));
@@ -57,7 +57,7 @@ ClockReading ClusterClock::Answer() const {
   reading.confirmation_unsaved = !memory_.confirmation_saved();
   reading.era = era();
   reading.voided = memory_.knows_of_void() && !settled();
-  reading.awaits_sync = awaits_sync_until_.has_value();
+  reading.awaits_sync = awaits_sync_;
   reading.unconfirmed_ms = (runtime_.Now() - confirmed_at_) / 1ms;
   return reading;
 }
@@ -218,7 +218,7 @@ std::optional<ClusterClock::Bounds> ClusterClock::Count(Voters voters) const {
   const Duration own = OwnWall();
   const bool operators_word = voters == Voters::kAskedAnew;
   std::vector<Bounds> heard;
-  if (!awaits_sync_until_ || operators_word) heard.push_back({own, own});
+  if (!awaits_sync_ || operators_word) heard.push_back({own, own});
   uint32_t remembered = machine_count_.value();
   const auto is_up = [this](MachineId machine) {
     const auto vote = votes_.find(machine);

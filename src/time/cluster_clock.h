@@ -32,11 +32,12 @@ namespace tercet {
 // A node that starts takes both from one that runs, and settles that node's doubts by its own wall clock, so that its
 // vote is no mere copy. Only if none runs do the wall clocks decide alone. The list may be incomplete then, so that
 // takes most of as many machines as this node, or any that it hears, remembers. A wall clock that a time daemon
-// used to keep has no vote until the daemon has synced it again.
+// used to keep has no vote until the daemon has synced it again, or it agrees with a settled time.
 //
 // Values expire by it, and deadlines may lie years ahead. A step of the clocks is a doubt, which lasts until they are
 // set right or an operator confirms them. After a stop the steady time resumes from the saved one, and the stop counts
-// once no machine can have kept running, unless it is below zero or above kMostBelievedLeap.
+// once no machine can have kept running, unless it is below zero or above kMostBelievedLeap. One above
+// kMostUnsyncedLeap counts only by a clock that a daemon has synced.
 //
 // The invariants, which TimeSeeds and ConfirmationSeeds check:
 //  1. A deadline passes only once every time that may be right has reached it, and is set by the latest of them.
@@ -58,6 +59,7 @@ class ClusterClock {
   static constexpr Duration kError = 1s;
   static constexpr Duration kMostDrift = 2 * kError;  // A larger difference is a step.
   static constexpr Duration kMostBelievedLeap = 24h;
+  static constexpr Duration kMostUnsyncedLeap = 5min;
   static constexpr Duration kPollEvery = 1s;
   // A confirmed step back of this much begins an era. After a smaller one, the archive's seconds only stand still.
   static constexpr Duration kLeastEraStep = 4s;
@@ -117,7 +119,7 @@ class ClusterClock {
   static constexpr int kLooksPerPoll = 4;  // At the boot clock, so that a silence of kError is no late timer.
   // A time daemon slews by at most a twelfth, so the boot clock is within kError for this long after most confirmed it.
   static constexpr Duration kConfirmedFor = 12 * kError;
-  // For machines that are listed as down, and may yet be running behind a link that comes up late, or for a daemon.
+  // For machines that are listed as down, and may yet be running behind a link that comes up late.
   static constexpr Duration kLongestWait = 5min;
   static constexpr Duration kLongestRoundTrip = ClockPoller::kLongestRoundTrip;
   static constexpr Duration kSplit = 10s;             // Clocks that differ by more are not just a little off.
@@ -178,6 +180,8 @@ class ClusterClock {
   bool unbounded() const { return times_->resumed && Doubt() < 0s; }
 
   // cluster_clock_start.cc
+  bool OwnClockIsSynced() const;
+  bool OwnClockShows(Duration time) const { return std::chrono::abs(OwnWall() - time) <= kMostDrift; }
   void WatchTimeDaemon();
   void ForgetTime();
   void Seek();
@@ -213,7 +217,7 @@ class ClusterClock {
   ClockPoller poller_;
   MachineCount machine_count_;
   ClockMemory memory_;
-  std::optional<Instant> awaits_sync_until_;
+  bool awaits_sync_;
   Instant looked_at_;
   int looks_since_poll_ = 0;
   Duration unwitnessed_{};  // As of that look.

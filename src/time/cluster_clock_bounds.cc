@@ -53,7 +53,7 @@ UnixMs ClusterClock::UnsureUpTo() const {
                     MayHaveStoodStill() ? ToNow(OwnWall()) : 0);
   }
   UnixMs latest = std::max({ToNow(OwnWall()), Latest().value_or(0), memory_.last_known()});
-  size_t heard = awaits_sync_until_ ? 0 : 1;
+  size_t heard = awaits_sync_ ? 0 : 1;
   size_t all = std::max<size_t>(other_machines().size() + 1, machine_count_.value());
   for (const auto& [machine, vote] : votes_) {
     if (!vote.wall) continue;

@@ -6,15 +6,18 @@
 
 namespace tercet {
 
-// After a power cut, a wall clock shows what the hardware clock kept, which may be hours off on every machine alike.
-// If a daemon used to keep it, that will soon know better, so the clock has no vote until then. The wait is bounded,
-// since the daemon or its servers may be gone for good.
-void ClusterClock::WatchTimeDaemon() {
+bool ClusterClock::OwnClockIsSynced() const {
   const std::optional<Duration> bound = runtime_.WallClockBound();
-  const bool synced = bound && *bound <= kMostDrift;
-  if (awaits_sync_until_ && !synced && runtime_.Now() < *awaits_sync_until_) return;
-  awaits_sync_until_.reset();
-  memory_.NoteSynced(bound.has_value());
+  return bound && *bound <= kMostDrift;
+}
+
+// After a power cut, a wall clock shows what the hardware clock kept, which may be hours off on every machine alike.
+// If a daemon used to keep it, the clock has no vote until something vouches for it: the daemon, or a time that has
+// come from other clocks or from an operator.
+void ClusterClock::WatchTimeDaemon() {
+  if (awaits_sync_ && !OwnClockIsSynced() && !(settled() && OwnClockShows(times_->steady))) return;
+  awaits_sync_ = false;
+  memory_.NoteSynced(runtime_.WallClockBound().has_value());
 }
 
 // It then takes the time from the others, as if it had just started.
@@ -93,6 +96,7 @@ void ClusterClock::Settle() {
   if (all_heard || runtime_.Now() - waiting_since_ > kMostBelievedLeap) times_->provisional = false;
   const Duration stop = times_->shown - times_->steady;
   if (!times_->resumed || stop < -kMostDrift || stop > kMostBelievedLeap) return;
+  if (stop > kMostUnsyncedLeap && !(OwnClockIsSynced() && OwnClockShows(times_->shown))) return;
   // The saved time may be that old with no stop at all.
   const Duration wait = std::min(stop - ClockMemory::kSaveEvery, kLongestWait);
   const bool none_ran = all_heard || (!one_is_up && runtime_.Now() - waiting_since_ >= wait);

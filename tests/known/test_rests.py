@@ -26,4 +26,4 @@ def test_expiring_keys_starve_no_scan_over_slow_links():
 
 @known("V13", seconds=1, strict=True)
 def test_a_start_with_every_clock_ahead_expires_no_key_early():
-    simulate_with_control("TheWholeClusterStartsWithEveryClockAnHourAhead")
+    simulate_with_control("TheWholeClusterStartsWithEveryClockMinutesAheadAndNoTimeDaemon")

@@ -84,20 +84,64 @@ TEST_F(TimeDaemon, ASecondPowerCutDoesNotEndTheWait) {
   ExpectNoTime();
 }
 
-TEST_F(TimeDaemon, ADaemonThatIsGoneIsWaitedForOnceAndForFiveMinutes) {
-  CutPower(0s);
-  world.RunFor(4min);
+TEST_F(TimeDaemon, ADaemonIsWaitedForHoweverLongThatTakes) {
+  CutPower(1h);
+  world.RunFor(20min);
   ExpectNoTime();
-  world.RunFor(1min);
+  Sync(cluster.Nodes());
+  ExpectTheRightTime();
+}
+
+TEST_F(TimeDaemon, AnOperatorMayVouchInThePlaceOfOneThatIsGone) {
+  CutPower(0s);
+  ConfirmTime(cluster);
+  world.RunFor(3s);
   ExpectTheRightTime();
   CutPower(0s);
   ExpectTheRightTime();
 }
 
-TEST_F(TimeDaemon, AnOperatorMayVouchInItsPlace) {
-  CutPower(0s);
+// Else nothing would steer the time once most machines had rebooted.
+TEST_F(TimeDaemon, AClockThatAgreesWithTheRunningClusterHasItsVoteBack) {
+  for (const std::string& node : cluster.Nodes()) {
+    cluster.host(node).CutPower();
+    SetDaemon({node}, 0s, std::nullopt);
+    Start(node);
+    ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+    world.RunFor(3s);
+  }
+  SetClocks(cluster.Nodes(), 1h);
+  EXPECT_THAT(Troubles(), HasSubstr("ahead of the time that the cluster last knew"));
+}
+
+class NoTimeDaemon : public TimeDaemon {
+ protected:
+  NoTimeDaemon() {
+    SetDaemon(cluster.Nodes(), 0s, std::nullopt);
+    world.RunFor(6s);
+  }
+};
+
+TEST_F(NoTimeDaemon, ClocksThatStartAheadExpireNoKeyEarly) {
+  CutPower(1h);
+  world.RunFor(10min);
+  EXPECT_THAT(Say("GET k"), HasSubstr("the time is not known"));
+  EXPECT_THAT(Troubles(), HasSubstr("time-in-doubt"));
+  SetClocks(cluster.Nodes(), 0s);
   ConfirmTime(cluster);
-  world.RunFor(3s);
+  ExpectTheRightTime();
+}
+
+TEST_F(NoTimeDaemon, ALongStopCountsOnceADaemonHasSyncedTheClocks) {
+  CutPower(10min);
+  EXPECT_THAT(Troubles(), HasSubstr("time-in-doubt"));
+  SetDaemon(cluster.Nodes(), 10min, 50ms);
+  world.RunFor(6s);
+  ExpectTheRightTime();
+}
+
+TEST_F(NoTimeDaemon, AShortStopNeedsNoOperator) {
+  CutPower(0s);
   ExpectTheRightTime();
 }
 

@@ -1,0 +1,46 @@
+# V13: Clocks that no daemon had synced expired keys early
+
+Area: time. Kind: bug. State: fixed in part.
+
+**Found by** a model that compared the promises of two releases. [An earlier page](V13-keys-expired-late-after-fast-clocks.md) has its other half.
+
+## How it showed
+
+After a power cut, most clocks started an hour ahead, and the time server stayed away. Five minutes later the cluster
+believed them, and keys with half an hour to live were gone for good. With no time daemon that happened at once, for
+any error under a day.
+
+## Cause
+
+The wait for a daemon ended by a timer, since the daemon might be gone for good. And a stop of under a day counted
+whether or not anything vouched for the clocks that measured it.
+
+## Fix
+
+The timer is gone. A clock that a daemon used to keep has no vote until something vouches for it: the daemon, or a
+settled time that it agrees with, which comes from synced clocks, from nodes that kept running or from
+`tercet confirm-time`. Without that last way, rolling reboots beside a dead time server would leave no clock with a vote.
+
+A stop of over five minutes counts only by a clock that the kernel calls synced. Otherwise the time is in doubt until a
+daemon syncs it or an operator confirms it.
+
+## What is left
+
+Machines that have never had a daemon are still believed about a stop of under five minutes. So clocks that all start up
+to five minutes ahead end keys that much early. Two ways to close that were weighed, and neither was built:
+
+| Way | Why not yet |
+|---|---|
+| Ask the operator after every stop of all nodes | Every power cut of virtual machines with no daemon would refuse expiries and stop the archive's seconds until somebody came, though their clocks are nearly always right. |
+| Measure the stop by the boot clock, if the machine has not rebooted | It spares only stops in which no clock can have been reset, so the question above stays. |
+
+## Cost
+
+With no daemon, a cluster that was stopped for over five minutes needs `tercet confirm-time` before keys with deadlines
+are served. It used to be a day. With a daemon that is gone, it needs that once.
+
+## Tests
+
+`TimeDaemon.ADaemonIsWaitedForHoweverLongThatTakes` replaces the test of the timer. `NoTimeDaemon.*` are new. Fixtures
+that stand for a long stop by moving the clocks now have a daemon that calls those clocks right.
+`test_a_start_with_every_clock_ahead_expires_no_key_early` shows what is left.
