@@ -59,7 +59,7 @@ could not be repaired. `tercet status` then says `DEGRADED` in place of `Healthy
 |---|---|---|
 | `node` | Its name | Its [ailment](sick-nodes.md#what-the-controller-concludes); `broken-link` while it can't reach the owner or the merge node of one of its shards; `lost-writes` while it has a note of [writes that a shard went on without](log.md#going-on-without-a-member); `misplaced` until it has started again to [change its machine or zone](control.md#machines); `two-zones` while its `--zone` is not that of its machine; or `drain-suspended` while the others [could not do without it](control.md#joining-and-leaving). A node that is down shows in its `state` instead |
 | `role` | `write`, `merge` or `backup` | `none-up`: no merge node is. `too-few`: a node is down, and no other can take its place. `one-machine` or `one-zone`: new files have no second place to go. `time-in-doubt`: the clocks need [confirming](../../docs/troubleshooting.md#the-time-is-in-doubt). `lease`: a salvage that accepts a loss would have to [wait](lease.md#waiting-for-it), for as long as the text says |
-| `node` or `controller` | Its name or address | `bad-file`: it can't use its users file or secret file. `users-differ` or `secret-differs`: its file is not that of most |
+| `node` or `controller` | Its name or address | `bad-file`: it can't use its users file or secret file. `users-differ`, `admins-differ` or `secret-differs`: its file is not that of most |
 | `archive` | Its place | `behind`: its lag has passed a minute, it has stopped since the place has another history, or a damaged or missing snapshot or base holds its room |
 | `restore` | `shards` | `loading`: a restore has not finished. `behind`: a standby's lag has passed a minute. `taken-over`: a standby's fence has closed this cluster. `source-lease`: writes are refused, since [its lease](../../docs/archive.md#give-the-source-a-lease) has run out |
 | `controller` | An address in the nodes' `--control` | `unavailable`: it has not answered the other controllers for 3 s |

@@ -35,17 +35,19 @@ class Keyring {
     std::string read_only_password;
   };
 
-  // `changed` runs whenever one of the files has.
+  // `changed` runs whenever one of the files has, or outdated().
   Keyring(Runtime& runtime, Given given, const Sources& sources, Task changed);
   // Fails if the users file or the admins file is bad.
   Result<> Open();
 
   // The text of the file. See SecretsIn.
   const std::string& secret() const { return given_.secret; }
-  const std::shared_ptr<const Users>& users() const { return users_; }
+  const std::shared_ptr<const Users>& users() const { return outdated_ ? withheld_ : users_; }
   // The public keys of those who may give orders. None if there is no such file.
   const std::vector<std::string>& admins() const { return admins_; }
   KeyringState state() const;
+  void Heed(const KeyringVerdict& verdict);
+  bool outdated() const { return outdated_; }
 
   enum class Sight : uint8_t { kAllowed, kUnknownUser, kDenied };
   // Whether an HTTP client may see status.
@@ -73,7 +75,12 @@ class Keyring {
   Task changed_;
   std::shared_ptr<const Users> users_;
   std::vector<std::string> admins_;
+  const std::shared_ptr<const Users> withheld_ = std::make_shared<Users>(Users::Withheld());
   uint32_t secret_check_ = 0;
+  uint32_t file_check_ = KeyringState::kNoUsers;
+  uint32_t watchers_check_ = KeyringState::kNoUsers;
+  bool vetted_ = false;
+  bool outdated_ = false;
   Watched secret_file_;
   Watched users_file_;
   Watched admins_file_;

@@ -41,6 +41,13 @@ std::string User::Line() const {
   return fmt::to_string(fmt::join(words, " "));
 }
 
+uint32_t CheckOf(std::vector<User> users) {
+  std::ranges::stable_sort(users, {}, NameOf);
+  std::string lines;
+  for (const User& user : users) lines += user.Line() + '\n';
+  return LoadRaw<uint32_t>(reinterpret_cast<const char*>(DigestOf(lines).data())) | 1;
+}
+
 Users::Users(std::vector<User> listed, std::string_view password, std::string_view read_only_password)
     : users_(std::move(listed)) {
   if (std::ranges::count(users_, kDefaultUser, NameOf) == 0) {
@@ -50,9 +57,13 @@ Users::Users(std::vector<User> listed, std::string_view password, std::string_vi
     if (users_.empty()) users_.emplace_back(User{.rights = AllRights(), .on = true}).rights.nopass = true;
   }
   std::ranges::stable_sort(users_, {}, NameOf);
-  std::string lines;
-  for (const User& user : users_) lines += user.Line() + '\n';
-  check_ = LoadRaw<uint32_t>(reinterpret_cast<const char*>(DigestOf(lines).data())) | 1;
+  check_ = CheckOf(users_);
+}
+
+Users Users::Withheld() {
+  Users nobody;
+  nobody.users_.clear();
+  return nobody;
 }
 
 const User* Users::Find(std::string_view name) const {

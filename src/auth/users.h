@@ -11,6 +11,10 @@
 
 namespace tercet::auth {
 
+// Why a process lets nobody in.
+inline constexpr std::string_view kOutdatedUsers =
+    "this process came up with another users file than most have, so it lets nobody in: give it theirs";
+
 using Digest = std::array<unsigned char, 32>;
 
 // SHA-256.
@@ -36,6 +40,9 @@ struct User {
   std::string Line() const;
 };
 
+// A short hash, which is odd, and does not depend on the order of users with different names.
+uint32_t CheckOf(std::vector<User> users);
+
 // Everyone who may log in to a process.
 class Users {
  public:
@@ -43,6 +50,10 @@ class Users {
   // the three, that user needs no password.
   Users(std::vector<User> listed, std::string_view password, std::string_view read_only_password);
   Users() : Users({}, {}, {}) {}
+
+  // Those of a process that lets nobody in, since its users file is not the cluster's.
+  static Users Withheld();
+  bool withheld() const { return users_.empty(); }
 
   const std::vector<User>& all() const { return users_; }
   const User* Find(std::string_view name) const;

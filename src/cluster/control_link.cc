@@ -49,7 +49,8 @@ class ControlLink::Impl {
                        [this](AskedAt asked, const LeaseGrant& grant) {
                          if (lease_.OnLeadersGrant(asked, grant)) ReportSoon();
                        },
-                   .archive = [this](const ArchiveNews& news) { archive_.Hear(news); }}) {
+                   .archive = [this](const ArchiveNews& news) { archive_.Hear(news); },
+                   .keyring = [this](const auth::KeyringVerdict& verdict) { host_.OnKeyringJudged(verdict); }}) {
     if (options_.self.role == Role::kWrite) lease_.Bind();
     options_.self.process = peers.self();
     map_.cluster_id = options_.cluster_id;

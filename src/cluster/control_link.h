@@ -44,6 +44,8 @@ class ControlLink {
     virtual std::vector<Incarnation> Kept() { return {}; }
     // The cluster's version has risen, and is to be stored.
     virtual void OnVersion(Version /*version*/) {}
+    // With each answer of a leader, and so before its map.
+    virtual void OnKeyringJudged(const auth::KeyringVerdict& /*verdict*/) {}
     // `changed` lists the shards whose entries changed. It may be empty when only nodes did.
     virtual void OnMapChanged(const std::vector<ShardId>& changed) = 0;
     // The nodes that share a log or files with this one, and so are watched. Asked after each change of the map.

@@ -67,6 +67,7 @@ struct CheckInReply {
   bool start_again = false;            // The node has had a map, and so can't be corrected until it does.
   std::optional<ArchiveNews> archive;  // Once one has been ordered.
   uint64_t etcd = 0;                   // See Registry::identity.
+  std::optional<auth::KeyringVerdict> keyring;
 };
 
 // A node's regular report.

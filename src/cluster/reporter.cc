@@ -118,6 +118,7 @@ void Reporter::OnAnswer(uint64_t sequence, AskedAt asked, Result<CheckInReply> r
   last_reply_ = std::move(*reply);
   if (last_reply_.lease) hooks_.leased(asked, *last_reply_.lease);
   if (last_reply_.archive) hooks_.archive(*last_reply_.archive);
+  if (last_reply_.keyring) hooks_.keyring(*last_reply_.keyring);
   if (last_reply_.verdict == Verdict::kAskAgain) SendAfter(kHurriedInterval);
   dismissed_ = last_reply_.verdict == Verdict::kRefused;
   // A removed process goes on reporting, to remind a leader whose etcd has forgotten.

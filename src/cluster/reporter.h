@@ -23,6 +23,7 @@ class Reporter {
     // The leader has renewed the node's lease.
     Callback<AskedAt, const LeaseGrant&> leased = [](AskedAt, const LeaseGrant&) {};
     Callback<const ArchiveNews&> archive = [](const ArchiveNews&) {};
+    Callback<const auth::KeyringVerdict&> keyring = [](const auth::KeyringVerdict&) {};
   };
 
   Reporter(Runtime& runtime, Peers& peers, std::vector<Address> controllers, Hooks hooks);

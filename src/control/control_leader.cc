@@ -59,7 +59,8 @@ ControlLeader::ControlLeader(Runtime& runtime, Peers& peers, const ControllerOpt
       model_(options.settings.backup_copies, options.settings.least_zones),
       publisher_(runtime, peers, term_),
       shards_(runtime, metadata_store, model_, publisher_),
-      members_(runtime, peers, options.settings.suspect_after, {metadata_store, model_, publisher_, shards_}, records),
+      members_(runtime, peers, options.settings.suspect_after, {metadata_store, model_, publisher_, shards_, watch},
+               records),
       outreach_(runtime, peers, members_.roster(), members_.detector(), members_.addresses(), watch, term_),
       balancer_(runtime, model_, shards_),
       configurator_(runtime, {metadata_store, model_, publisher_, members_, watch, shards_}, options.settings,
@@ -265,12 +266,13 @@ void ControlLeader::LeaveEarlierRelease(Version of_folder) {
 
 CheckInReply ControlLeader::Answer(const CheckIn& check_in) {
   if (auto reply = Admit(check_in)) return std::move(*reply);
-  CheckInReply reply = Hear(members_.Of(check_in.node.process.node), check_in);
+  Node& node = members_.Of(check_in.node.process.node);
+  CheckInReply reply = Hear(node, check_in);
+  if (node.reported()) reply.keyring = members_.JudgeKeyring(node);
   // This very report may have completed the list of nodes.
   reply.rebuilding = stage_ < Stage::kListening || !cluster_.knows_all_nodes;
   configurator_.EnforceStored();  // No node learns of a version before the map has its settings.
-  reply.start_again =
-      check_in.map_version.term != 0 && members_.TakeTurnToMove(members_.Of(check_in.node.process.node));
+  reply.start_again = check_in.map_version.term != 0 && members_.TakeTurnToMove(node);
   reply.version = upgrader_.Settled();
   reply.control = watch_.state();
   reply.etcd = watch_.etcd();

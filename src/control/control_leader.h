@@ -38,6 +38,7 @@ class ControlLeader {
   bool acting() const { return stage_ == Stage::kActing; }
 
   StatusCache& status() { return status_; }
+  KeyVetting& key_vetting() { return members_.key_vetting(); }
   ReadyCheck& ready_check() { return ready_check_; }
   std::optional<Address> AddressOf(NodeId node) const;
   // How many nodes are in touch. All, while they are still arriving. Lacking an heir counts as one less.

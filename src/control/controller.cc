@@ -68,8 +68,9 @@ class Service : public Controller {
       watch_.NoteControllers(check_in.controllers);
       memory_.HearNode(check_in.cluster_id, check_in.settings);
       if (check_in.leaderless || check_in.lost_leader) Plead(check_in.node, ReachabilityPoll::Plea::kUnanswered);
-      if (leader_) return leader_->OnCheckIn(check_in, std::move(respond));
-      respond(CheckInReply{.redirect = Elsewhere()});
+      if (!leader_) return respond(CheckInReply{.redirect = Elsewhere()});
+      leader_->OnCheckIn(check_in, std::move(respond));
+      JudgeOwnKeyring();
     });
     peers_.On<OutOfReach>([this](const Process&, const OutOfReach& message) {
       for (const NodeInfo& node : message.nodes) Plead(node, ReachabilityPoll::Plea::kUndialled);
@@ -118,6 +119,15 @@ class Service : public Controller {
     peers_.SetAdmins(keyring_.admins(), Peers::Desk::kController);
     memory_.set_secret(options_.secret);
     if (leader_) leader_->SignCluster();
+  }
+
+  // Only a leader knows the others' files.
+  void JudgeOwnKeyring() {
+    const auth::KeyringState own = keyring_.state();
+    auth::KeyringVerdict verdict{.vetted = own.vetted};
+    if (leader_) verdict = leader_->key_vetting().Judge(own, own.vetted, /*serves_clients=*/false);
+    keyring_.Heed(verdict);
+    peers_.SetClustersAdmins(std::move(verdict.admins));
   }
 
   // etcd and this folder may both be from before the metrics were closed, so a node must have had its say.
@@ -241,6 +251,7 @@ class Service : public Controller {
     guard_.EndTerm();
     if (leader_ && leader_->acting()) inherited_epochs_.Leave(leader_->OwnEpochs(), election_.renewed_at());
     leader_.reset();
+    JudgeOwnKeyring();
     metadata_store_.reset();
     for (auto& answer : std::exchange(await_status_, {})) answer(NoStatus());
   }

@@ -204,6 +204,11 @@ class RunningNode final : public Node, ControlLink::Host {
     control_.ReportSoon();
   }
 
+  void OnKeyringJudged(const auth::KeyringVerdict& verdict) override {
+    keyring_.Heed(verdict);
+    peers_.SetClustersAdmins(verdict.admins);
+  }
+
   void AdmitEarlyClients() {
     starting_ = false;
     for (auto& client : std::exchange(early_clients_, {})) clients_->Accept(std::move(client));
@@ -362,6 +367,7 @@ class RunningNode final : public Node, ControlLink::Host {
     if (control_.removed()) return {.status = 503, .body = "this node has been removed from the cluster\n"};
     if (map().shards.empty()) return {.status = 503, .body = "no controller has answered yet\n"};
     if (context_.leaving) return {.status = 503, .body = "this node is stopping\n"};
+    if (keyring_.outdated()) return {.status = 503, .body = fmt::format("{}\n", auth::kOutdatedUsers)};
     if (!ready_latch_.ready()) return {.status = 503, .body = "not ready yet: " + ready_latch_.why_not() + "\n"};
     return {.body = "ok\n"};
   }

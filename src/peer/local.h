@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -27,6 +28,7 @@ struct Local {
   // As in Peers.
   std::string admin_key;
   std::vector<std::string> admins;
+  std::optional<std::vector<std::string>> clusters_admins;
   char desk = 0;
   bool crowded = false;  // It has lately dealt with more peers than it should keep links to.
 

@@ -138,16 +138,25 @@ void Peers::SetAdmins(std::vector<std::string> admins, Desk desk) {
   impl_->board_.local.desk = static_cast<char>(desk);
 }
 
+void Peers::SetClustersAdmins(std::optional<std::vector<std::string>> admins) {
+  impl_->board_.local.clusters_admins = std::move(admins);
+}
+
 Result<> Peers::CheckAdmin() const {
-  const std::vector<std::string>& admins = impl_->board_.local.admins;
+  const auto& own = impl_->board_.local.admins;
+  const auto& clusters = impl_->board_.local.clusters_admins;
   const peer::Link* link = impl_->board_.inbox.sender();
   const std::string proved = link != nullptr ? link->admin() : "";
-  if (admins.empty() || std::ranges::count(admins, proved) > 0) return {};
+  const bool listed_here = own.empty() || std::ranges::count(own, proved) > 0;
+  if (listed_here && (!clusters || std::ranges::count(*clusters, proved) > 0)) return {};
   impl_->runtime_.Count("auth.order_refused");
-  return Fail(Code::kInvalid, proved.empty()
-                                  ? "this command needs an admin key, and not only the secret: give "
-                                    "--admin-key-file, or run it as a user who can read admin.key beside the "
-                                    "secret file"
+  if (proved.empty()) {
+    return Fail(Code::kInvalid,
+                "this command needs an admin key, and not only the secret: give --admin-key-file, or run it as a user "
+                "who can read admin.key beside the secret file");
+  }
+  return Fail(Code::kInvalid, listed_here
+                                  ? "this admin key is not in the --admins-file of most controllers and write nodes"
                                   : "this admin key is not in the cluster's --admins-file");
 }
 

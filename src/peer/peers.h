@@ -72,6 +72,8 @@ class Peers {
   void SetAdminKey(std::string key, Desk desk);
   // In a server: the keys whose holders may give orders. With none, the secret is enough.
   void SetAdmins(std::vector<std::string> admins, Desk desk);
+  // If set, an order's key must be among these too, whether or not this server has admins of its own.
+  void SetClustersAdmins(std::optional<std::vector<std::string>> admins);
   // Inside a handler: fails unless the sender may give orders.
   Result<> CheckAdmin() const;
   // Says where to dial a node. One with no known address is reached only over a link that it opened.

@@ -79,6 +79,8 @@ TEST_F(Probes, ReadinessOutlastsFaultsElsewhereAndANewProcessStartsWithout) {
 
 TEST_F(Probes, ANodeThatStopsOrIsRemovedIsNotReady) {
   const std::string spare = cluster.Add(Role::kBackup);
+  cluster.programs[spare] = cluster.programs["backup-1"];  // With the cluster's users.
+  Start(spare);
   ASSERT_TRUE(Passes(spare, "/ready", 1min));
   ASSERT_TRUE(Succeeded(cluster.Await<std::string>([&](auto done) {
     cluster.admin().Insist(control::AdminRequest{control::AdminRequest::Verb::kRemove, spare}, done);
@@ -106,7 +108,10 @@ struct ProbesOfOneShard : Probes {
 TEST_F(ProbesOfOneShard, ASpareNodeIsNotReadyJustAfterTheHoldersHaveFallenSilent) {
   FillAndSlowCopies();
   for (const char* name : {"merge-1", "merge-2", "backup-1"}) cluster.host(name).CutPower();
-  EXPECT_FALSE(Passes(cluster.Add(Role::kWrite), "/ready", 3s));
+  const std::string spare = cluster.Add(Role::kWrite);
+  cluster.programs[spare] = cluster.programs["write-1"];
+  Start(spare);
+  EXPECT_FALSE(Passes(spare, "/ready", 3s));
 }
 
 struct ProbesOfTwoControllers : Probes {

@@ -47,7 +47,8 @@ Condition Assessor::Assess(const Node& node) const {
           .just_back = node.info().role == Role::kMerge &&
                        runtime_.Now() < std::max(finding.since, finding.shaky_until) + kShardsReturnWithin,
           .throttling = node.report.load.throttling,
-          .stalled = diagnosis.stalled || !node.record.address_fault.empty(),
+          .stalled = diagnosis.stalled || !node.record.address_fault.empty() ||
+                     (node.outdated && node.info().role == Role::kWrite),
           .capacity = diagnosis.capacity,
           .file_capacity = diagnosis.file_capacity,
           .room_bytes = diagnosis.room_bytes,

@@ -23,6 +23,7 @@ Membership::Membership(Runtime& runtime, Peers& peers, Duration suspect_after, c
       machines_(runtime, roster_, detector_),
       assessor_(runtime, roster_, detector_, parts.model),
       addresses_(runtime, peers, roster_),
+      key_vetting_(roster_, detector_, parts.watch),
       refresh_(runtime, [this] { RefreshChanged(); }) {
   shards_.Consult(detector_);
   for (const auto& [id, node] : roster_.nodes()) OnListed(id);
@@ -58,6 +59,7 @@ void Membership::OnReport(Node& node, const CheckIn& check_in) {
   const bool leaves = check_in.report.leaving && !node.report.leaving;
   if (!node.reported() && node.info().role != Role::kWrite && check_in.report.deep.deep_bytes == 0)
     model_.NoteEmptyDisk(node.id());
+  if (node.report.keyring != check_in.report.keyring) key_vetting_.Recount();
   node.Take(check_in, runtime_.Now());
   addresses_.OnReport(node);
   detector_.NoteStalls(node.id(), check_in.report.load.vitals.stalls);
@@ -67,6 +69,16 @@ void Membership::OnReport(Node& node, const CheckIn& check_in) {
   if (const uint64_t rate = slow_node_detector().Of(node.id()).trial_bytes_per_second)
     peers_.Send(node.id(), LinkTrial{rate});
   if (leaves) Refresh(node);
+}
+
+auth::KeyringVerdict Membership::JudgeKeyring(Node& node) {
+  const auth::KeyringState& state = node.report.keyring;
+  const Role role = node.info().role;
+  auth::KeyringVerdict verdict = key_vetting_.Judge(state, node.vetted.value_or(state.vetted), ServesClients(role));
+  node.vetted = verdict.vetted && detector_.Of(node.id()).health != Detector::Health::kDown;
+  if (std::exchange(node.outdated, verdict.outdated) != verdict.outdated) Refresh(node);
+  if (role != Role::kWrite) verdict.admins.reset();
+  return verdict;
 }
 
 void Membership::SetDraining(NodeId id, bool draining) {
@@ -112,6 +124,7 @@ void Membership::Tick() {
   if (runtime_.Now() < assess_at_) return;
   assess_at_ = runtime_.Now() + kGapPerNode * static_cast<int64_t>(roster_.nodes().size());
   assessor_.Tick();
+  key_vetting_.Recount();
   CountAbsences();
   for (const auto& [id, node] : roster_.nodes()) {
     roster_.SetRation(id, slow_node_detector().RationOf(id));
@@ -137,6 +150,7 @@ void Membership::CountAbsences() {
 }
 
 void Membership::OnChanged(NodeId id) {
+  key_vetting_.Recount();
   changed_.insert(id);
   refresh_.Request();
 }
@@ -171,7 +185,8 @@ void Membership::OnDelisted(NodeId id) {
 void Membership::RefreshChanged() {
   for (const NodeId id : std::exchange(changed_, {})) {
     shards_.OnFinding(id);
-    if (const Node* node = roster_.Find(id)) {
+    if (Node* node = roster_.Find(id)) {
+      if (detector_.Of(id).health == Detector::Health::kDown) node->vetted = false;
       Refresh(*node);
       publisher_.SetNode(InfoOf(*node));
     }

@@ -6,6 +6,7 @@
 
 #include "control/health/address_check.h"
 #include "control/health/assessor.h"
+#include "control/members/key_vetting.h"
 #include "control/members/machines.h"
 #include "control/shards/shards.h"
 
@@ -19,6 +20,7 @@ class Membership {
     ClusterModel& model;
     Publisher& publisher;
     Shards& shards;
+    const ControlWatch& watch;
   };
 
   Membership(Runtime& runtime, Peers& peers, Duration suspect_after, const Parts& parts, const Records& records);
@@ -28,6 +30,7 @@ class Membership {
   const SlowNodeDetector& slow_node_detector() const { return assessor_.slow_node_detector(); }
   const Machines& machines() const { return machines_; }
   AddressCheck& addresses() { return addresses_; }
+  KeyVetting& key_vetting() { return key_vetting_; }
   // Requires: the node is listed.
   Node& Of(NodeId id) { return *roster_.Find(id); }
   // Its entry in the map.
@@ -36,6 +39,8 @@ class Membership {
   // As Roster::Admit, once the node gives the right name, machine and zone.
   std::optional<CheckInReply> Admit(const CheckIn& check_in);
   void OnReport(Node& node, const CheckIn& check_in);
+  // By its last report.
+  auth::KeyringVerdict JudgeKeyring(Node& node);
   bool TakeTurnToMove(const Node& node) { return machines_.TakeTurnToMove(node); }
   void OnLinkBroken(NodeId node) { detector_.OnLinkBroken(node); }
   // These list nodes that only others have spoken of.
@@ -78,6 +83,7 @@ class Membership {
   Machines machines_;
   Assessor assessor_;
   AddressCheck addresses_;
+  KeyVetting key_vetting_;
   std::set<NodeId> changed_;
   Instant assess_at_;
   Instant absences_counted_at_ = runtime_.Now();

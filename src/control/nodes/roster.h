@@ -35,6 +35,9 @@ struct Node {
   NodeReport report;              // The last, without its shards.
   Meter writes, write_bytes, reads, refused_writes, copied_bytes, hand_off_bytes, merged_bytes, client_bytes;
   CopyPace copy_pace;
+  // As in KeyringVerdict. The first is unknown until the node has reported, or has been found down.
+  std::optional<bool> vetted;
+  bool outdated = false;
 
   const NodeInfo& info() const { return record.info; }
   NodeId id() const { return record.info.process.node; }

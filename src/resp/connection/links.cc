@@ -1,5 +1,7 @@
 #include "resp/connection/links.h"
 
+#include <fmt/core.h>
+
 #include "base/codec.h"
 #include "base/hash.h"
 #include "resp/connection/node_host.h"
@@ -32,6 +34,9 @@ void Links::Open(std::unique_ptr<Stream> stream, std::string_view encoded_greeti
   if (map_.shards.empty()) return stream->Write("-CLUSTERDOWN this node has not yet heard from a controller\r\n");
   if (map_.Find(context_.options.self) == nullptr)
     return stream->Write("-CLUSTERDOWN this node has been removed from the cluster\r\n");
+  // A denial would pass for the cluster's.
+  if (context_.permits.users().withheld())
+    return stream->Write(fmt::format("-CLUSTERDOWN {}\r\n", auth::kOutdatedUsers));
   const Verdict verdict = Check(greeting->login);
   if (!verdict.permit) return Greet(*stream, verdict);
   stream->Trust();
