@@ -35,6 +35,27 @@ class Failover : public testing::Test {
   std::unique_ptr<Rig> rig;
 };
 
+// Its link to the leader mends first, and it still suspects every neighbour.
+TEST_F(Failover, ANodeThatReturnsGetsNobodyFoundDownForABriefStall) {
+  Begin({.write = 3});
+  for (const auto& [name, seat] : rig->seats()) {
+    if (name != "write-3") rig->world.Partition(*seat.host, Host("write-3"));
+  }
+  rig->world.Partition(rig->controller(0), Host("write-3"));
+  rig->world.RunFor(3s);
+  ASSERT_EQ(rig->world.counter("control.node_down"), 1);
+  const uint64_t probes = rig->world.counter("control.probed");
+  rig->world.Heal(rig->controller(0), Host("write-3"));
+  ASSERT_TRUE(rig->Await([&] { return rig->world.counter("control.probed") > probes; }, 10s));
+  for (const char* name : {"write-1", "write-2", "backup-1", "backup-2"}) Host(name).Pause(true);
+  rig->world.RunFor(330ms);
+  for (const char* name : {"write-1", "write-2", "backup-1", "backup-2"}) Host(name).Pause(false);
+  rig->world.RunFor(300ms);
+  rig->world.HealAll();
+  EXPECT_TRUE(rig->AwaitHealthy(30s));
+  EXPECT_EQ(rig->world.counter("control.node_down"), 1);
+}
+
 TEST_F(Failover, NewClusterTakesOneEpochAndThenWritesNothing) {
   Begin();
   EXPECT_EQ(rig->proposals(), 64);

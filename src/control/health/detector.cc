@@ -85,9 +85,10 @@ void Detector::OnReport(NodeId node, const std::vector<NodeId>& hears, const std
   if (subject.finding.health != Health::kUp && !subject.cut_off && 2 * reporting_ < subjects_.size()) {
     hold_until_ = now + kLostAfter;
   }
+  const bool timely = Reports(subject) && !subject.lost;
   subject.reported_at = subject.heard_at = now;
   subject.failed = subject.lost = false;
-  subject.hears = hears;
+  const std::vector<NodeId> heard = std::exchange(subject.hears, hears);
   Locate(subject);
   for (const NodeId id : hears) {
     Subject* other = Find(id);
@@ -96,7 +97,8 @@ void Detector::OnReport(NodeId node, const std::vector<NodeId>& hears, const std
     if (other->witnesses[0] != node) other->witnesses = {node, other->witnesses[0]};
   }
   for (const NodeId id : suspects) {
-    if (Subject* other = Find(id); other != nullptr && id != node) Accuse(subject, *other);
+    if (Subject* other = Find(id); other != nullptr && id != node)
+      Accuse(subject, *other, timely && Contains(heard, id));
   }
   DropStaleAccusations(subject);
   Judge(subject);
@@ -112,11 +114,12 @@ void Detector::Locate(Subject& subject) {
   if (!std::exchange(subject.finding.located, true)) changed_(subject.process.node);
 }
 
-void Detector::Accuse(Subject& accuser, Subject& accused) {
+void Detector::Accuse(Subject& accuser, Subject& accused, bool witnessed) {
   if (accused.lost) return;
   const Instant now = runtime_.Now();
   Accusation& accusation =
-      accuser.accusations.try_emplace(accused.process.node, Accusation{.since = now}).first->second;
+      accuser.accusations.try_emplace(accused.process.node, Accusation{.since = now, .witnessed = witnessed})
+          .first->second;
   accusation.repeated_at = now;
   if (accusation.broken) return;
 
@@ -133,6 +136,7 @@ void Detector::Accuse(Subject& accuser, Subject& accused) {
     return;
   }
   accused.accused_at = now;
+  if (accusation.witnessed && !accusation.contradicted_at) accused.witnessed_at = now;
   SendProbe(accused);
   Judge(accused);
 }
@@ -232,7 +236,8 @@ void Detector::OnProbeFailed(Subject& subject, Instant sent) {
     subject.rebuffs = 0;
   }
   subject.rebuffs = now - sent < probe_timeout_ ? subject.rebuffs + 1 : 0;
-  const Duration leeway = Leeway(subject);
+  const bool hearsay = Accused(subject) && now - subject.witnessed_at >= kAccusationLife;
+  const Duration leeway = Leeway(subject) + (hearsay ? suspect_after_ : Duration());
   if (sent - subject.unanswered_since >= leeway || subject.rebuffs >= kRebuffsOfTheDead) {
     subject.failed = true;
     return;

@@ -20,6 +20,9 @@ namespace tercet::control {
 // when a neighbour suspects it, and when its reports stop. If they stop and neighbours still hear it, it has two of
 // those ping it, to tell a node that has lost only the leader from one whose link is flooded.
 //
+// A suspicion stands for `suspect_after` of silence only if its accuser saw that silence begin. One that was itself
+// away suspects every neighbour, so the leader then waits that time out by its own probes.
+//
 // A node that is short of CPU falls silent too, and failing it over would only add to the work. So it waits longer
 // for a node that has stalled more than once of late, and for any node if most have stalled. A killed process resets
 // its links, which ends the wait.
@@ -85,6 +88,8 @@ class Detector {
     std::optional<Instant> contradicted_at;  // When the accused was first found alive all the same.
     Instant repeated_at;
     bool broken = false;
+    // The accuser heard the accused at its last report, which was timely. Only then has it seen a silence begin.
+    bool witnessed = false;
   };
 
   // What the neighbours that ping a node for the leader have found.
@@ -105,6 +110,7 @@ class Detector {
     Instant alive_at = kNever;  // When the last probe was sent that it has answered.
     Instant vouched_at = kNever;
     Instant accused_at = kNever;
+    Instant witnessed_at = kNever;  // The same for accusations that are witnessed, and not contradicted.
     Instant probed_at = kNever;
     Instant fell_at = kNever;
     Instant unanswered_since = kNever;  // When the first probe was sent that has failed since it was heard.
@@ -127,7 +133,7 @@ class Detector {
 
   Subject* Find(NodeId node);
   void Locate(Subject& subject);
-  void Accuse(Subject& accuser, Subject& accused);
+  void Accuse(Subject& accuser, Subject& accused, bool witnessed);
   void DropStaleAccusations(Subject& accuser, bool all = false);
   void SetBroken(Subject& one, NodeId other, bool broken);
   bool Reports(const Subject& subject) const;
