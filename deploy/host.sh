@@ -118,7 +118,7 @@ case ${1-} in
     start etcd "$bin/etcd" --name "$address" --data-dir data --initial-cluster "${etcd_peers#,}" \
       --listen-client-urls "http://$ip:$((port - 2))" --advertise-client-urls "http://$address:$((port - 2))" \
       --listen-peer-urls "http://$ip:$((port - 3))" --initial-advertise-peer-urls "http://$address:$((port - 3))" \
-      --auto-compaction-retention 1
+      --auto-compaction-retention 1 --pre-vote
     start control "$bin/tercet" control --listen "$ip:$((port - 1))" --etcd "${etcd_urls#,}" --data data \
       --secret-file "$secrets/secret" "${@:2}"
     check_started

@@ -103,3 +103,10 @@ def test_names_a_mistake(fleet, tmp_path):
     assert "memtable_bites" in fleet("up", "16", "--set", "memtable_bites=1MiB").stderr
     (tmp_path / "hosts").write_text(HOSTS + "127.0.9.8 writer\n")
     assert "'127.0.9.8 writer" in fleet("up", "16").stderr
+
+
+@pytest.mark.parametrize("path", ["deploy/host.sh", "docs/deployment.md", "src/cli/local/etcd.cc"])
+def test_every_way_to_start_etcd_has_pre_vote(path):
+    """Without it, a member that returns from a cut deposes etcd's leader."""
+    text = (ROOT / path).read_text()
+    assert "--pre-vote" in text or "ETCD_PRE_VOTE=true" in text
