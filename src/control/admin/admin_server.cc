@@ -24,6 +24,13 @@ auto NoSuchNode(const std::string& name) {
   return Fail(Code::kInvalid, fmt::format("there is no node named {}: `tercet status` lists them", name));
 }
 
+bool IsLastArchiver(const StatusInput& status_input, const Node& node) {
+  const auto& backups = status_input.model.Alive(Role::kBackup);
+  const auto is_it = [&node](const Worker* backup) { return backup->id() == node.id(); };
+  const auto goes = [&](const Worker* backup) { return is_it(backup) || backup->draining; };
+  return status_input.archive && std::ranges::any_of(backups, is_it) && std::ranges::all_of(backups, goes);
+}
+
 }  // namespace
 
 AdminServer::AdminServer(const OperationContext& context)
@@ -126,6 +133,12 @@ Result<AdminReply> AdminServer::Remove(const std::string& name, uint64_t command
   }
   if (const Result<> allowed = CheckRemoval(status_input.model, node->info()); !allowed)
     return refuse(allowed.error().message, "the drain is suspended");
+  if (IsLastArchiver(status_input, *node)) {
+    return refuse(fmt::format("can't remove {}: backups write the archive and renew its lease, and no other is up. Add "
+                              "one first, or run `tercet archive stop`",
+                              name),
+                  "the drain can't end");
+  }
   members_.SetDraining(id, true);
   if (command != 0) members_.NoteDrainCommand(id, command);
   if (std::string progress = mute ? StillNeeded(status_input, node->info()) : DrainProgress(status_input, *node);
