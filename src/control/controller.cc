@@ -53,7 +53,8 @@ class Service : public Controller {
                    .deposed = [this] { Retire(); },
                    .audience = [this] { return Audience(); },
                    .deserted = [this](uint64_t term) { return reachability_poll_.Deserted(term); },
-                   .eligible = [this] { return memory_.verdict(); }}),
+                   .eligible = [this] { return memory_.verdict(); },
+                   .stalled_for = [this] { return watch_.builds().size() > 1 ? StalledFor() : Duration(); }}),
         handover_(runtime, peers_, watch_, options_, leader_, election_) {
     // The cluster id is left unset, so that a node of another cluster gets far enough to be told so.
     peers_.SetDirectory([this](NodeId node) { return leader_ ? leader_->AddressOf(node) : std::nullopt; });
@@ -256,6 +257,8 @@ class Service : public Controller {
     if (!elected_) reachability_poll_.Plead(node, plea);
   }
 
+  Duration StalledFor() const { return metadata_store_ ? metadata_store_->stalled_for() : Duration(); }
+
   size_t Audience() const {
     if (!elected_) return reachability_poll_.reached();
     return leader_ ? leader_->audience() : std::numeric_limits<size_t>::max();
@@ -290,7 +293,9 @@ class Service : public Controller {
   }
 
   HttpResponse Health() {
-    const std::string problems = leader_ ? leader_->status().Get(Format::kHealth) : RenderHealth(ListTroubles(watch_));
+    std::string problems = leader_ ? leader_->status().Get(Format::kHealth) : RenderHealth(ListTroubles(watch_));
+    if (StalledFor() > Election::kLongestStall)
+      problems += "Nothing can fail over, since etcd stores none of this leader's writes.\n";
     if (!problems.empty()) return {.status = 503, .body = problems};
     if (leader_) return {.body = "ok: leading\n"};
     if (!election_.following()) return {.status = 503, .body = Elsewhere().why + "\n"};

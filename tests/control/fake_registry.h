@@ -65,6 +65,8 @@ class FakeEtcd {
     Isolate(name, true);
     stranded_.insert(name);
   }
+  // That client's transactions on the cluster's state time out, as large packets do behind a wrong MTU.
+  void DropWritesOf(const std::string& name) { dropping_writes_.insert(name); }
   // The calls of the client that has the host's name then wait behind all else that the host sends.
   void ShareUplink(const Host& host) { uplinks_[host.name()] = &host; }
   // That share of the calls times out, half of them after taking effect.
@@ -98,6 +100,11 @@ class FakeEtcd {
       Call([this, prefix = std::move(prefix)] { return etcd_.List(prefix); }, std::move(done));
     }
     void Commit(std::vector<Expect> expects, std::vector<Change> changes, Callback<Result<int64_t>> done) override {
+      if (etcd_.dropping_writes_.contains(name_) && !changes.empty() && changes.front().lease == 0) {
+        return runtime_.After(kCallTimeout, life_.Bind([done = std::move(done)]() mutable {
+          done(Fail(Code::kTimeout, "etcd did not answer"));
+        }));
+      }
       Call(
           [this, expects = std::move(expects), changes = std::move(changes)] { return etcd_.Commit(expects, changes); },
           std::move(done));
@@ -247,6 +254,7 @@ class FakeEtcd {
   unsigned lost_percent_ = 0;
   std::set<std::string> isolated_;
   std::set<std::string> stranded_;
+  std::set<std::string> dropping_writes_;
   uint64_t commits_ = 0;
 };
 

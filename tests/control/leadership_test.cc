@@ -60,6 +60,25 @@ TEST_F(Leadership, LeaderThatIsStoppedIsSucceededBeforeItsLeaseWouldEnd) {
   EXPECT_EQ(rig.proposals(), 64);
 }
 
+TEST_F(Leadership, LeaderWhoseWritesDoNotReachEtcdMakesWay) {
+  const unsigned old = rig.Leader().value();
+  rig.etcd.DropWritesOf(rig.controller(old).name());
+  ExpectFailoverWithin(8s);
+  EXPECT_NE(rig.Leader(), old);
+  EXPECT_TRUE(rig.AwaitHealthy(30s));
+  ExpectEtcdHasWhatServes();
+}
+
+TEST_F(Leadership, TheLastControllerKeepsTheLeadThoughItCannotWriteAndSaysSo) {
+  const unsigned only = rig.Leader().value();
+  for (const unsigned other : {1, 2}) rig.controller((only + other) % 3).Kill();
+  rig.world.RunFor(5s);
+  rig.etcd.DropWritesOf(rig.controller(only).name());
+  rig.Kill("write-1");
+  EXPECT_FALSE(rig.Await([&] { return rig.Leader() != only; }, 20s));
+  EXPECT_THAT(rig.Get(only, "/health"), HasSubstr("etcd stores none of this leader's writes"));
+}
+
 TEST_F(Leadership, StoppingWaitsForNoEtcdThatIsDownAndDisturbsNoOtherLeader) {
   const unsigned leader = rig.Leader().value();
   rig.StopController((leader + 1) % 3);

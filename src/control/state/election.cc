@@ -77,6 +77,9 @@ void Election::Tick() {
     line_ = {term_};
     EndTerm("etcd has not renewed its lease", runtime_.Now());
   }
+  // Keepalives and reads of the election key are small, and may pass where the leader's writes don't.
+  if (lease_ && hooks_.stalled_for() > kLongestStall + Slack())
+    StepDown("etcd has stored none of its writes for seconds; check the link to etcd, and its MTU", 2 * kLease);
   if (lease_) Renew();
   if (staking_ && staked_lease_) registry_.RenewLease(*staked_lease_, [](const Result<>&) {});
   if (registry_.read_time() > kSlow)

@@ -16,6 +16,9 @@ namespace tercet::control {
 // the timers here decide only how soon a successor takes over.
 class Election {
  public:
+  // A leader that can read etcd and store nothing for this long makes way.
+  static constexpr Duration kLongestStall = 4s;
+
   struct Hooks {
     Callback<Registry::Expect> elected;
     Task deposed;
@@ -25,6 +28,8 @@ class Election {
     Function<bool(uint64_t)> deserted;
     // Fails while this controller must neither stand nor follow, as the election may be another cluster's.
     Function<Result<>()> eligible;
+    // As MetadataStore::stalled_for, if another controller could take over.
+    Function<Duration()> stalled_for = [] { return Duration(); };
   };
 
   // The value of an election key.

@@ -47,6 +47,7 @@ bool MetadataStore::Stored(const std::string& key) const {
 }
 
 void MetadataStore::Pump() {
+  waiting_since_ = idle() ? std::nullopt : std::optional(waiting_since_.value_or(runtime_.Now()));
   while (!in_doubt_ && !queue_.empty() && in_flight_ < kTransactionsInFlight) SendBatch();
   if (in_doubt_ && in_flight_ == 0 && !std::exchange(rereading_, true)) Reread();
 }
@@ -76,6 +77,7 @@ void MetadataStore::SendBatch() {
 void MetadataStore::OnCommitted(const std::vector<std::string>& keys, const Result<int64_t>& revision) {
   --in_flight_;
   pump_.Request();
+  if (revision || revision.error().code == Code::kNoSpace) waiting_since_.reset();
   if (!revision) {
     // The keys stay in flight until Reconcile learns what became of them.
     runtime_.Count("control.commit_in_doubt");
@@ -149,6 +151,7 @@ void MetadataStore::Reconcile(const std::vector<Registry::Item>& items) {
     if (entry.dirty && !pending) runtime_.Count("control.etcd_key_restored");
     if (!entry.dirty && pending) settled.push_back(key);
   }
+  if (!settled.empty()) waiting_since_.reset();
   for (const std::string& key : settled) {
     if (entries_.contains(key) && Stored(key)) Settle(key);
   }

@@ -29,6 +29,8 @@ class MetadataStore {
   std::optional<std::string> Get(const std::string& key) const;
   bool Stored(const std::string& key) const;
   bool idle() const { return queue_.empty() && in_flight_ == 0 && !in_doubt_; }
+  // How long writes have waited while etcd stored none. A full etcd does not count, as it would fail any leader.
+  Duration stalled_for() const { return waiting_since_ && !idle() ? runtime_.Now() - *waiting_since_ : Duration(); }
 
  private:
   struct Entry {
@@ -56,6 +58,7 @@ class MetadataStore {
   size_t in_flight_ = 0;           // Transactions.
   bool in_doubt_ = false;
   bool rereading_ = false;
+  std::optional<Instant> waiting_since_;
   std::optional<Registry::Expect> latest_;  // The last write, which is the first that a rollback loses.
   Deferred pump_;
   Ticker audit_;
