@@ -240,7 +240,7 @@ Command RollbackCommand() {
           "--from", "The cluster's archive, which must be on: a folder, or s3://BUCKET/PREFIX.", kRequired)),
       .run = [flags] { return RollBack(*flags); },
       .takes_config = true,
-      .footer = "It is atomic only for each key. If it is interrupted, run it again. It changes no key's version.",
+      .footer = "It is atomic only for each key. If it is interrupted, run it again. It lowers no key's version.",
   };
 }
 

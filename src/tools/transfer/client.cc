@@ -18,6 +18,10 @@ constexpr std::string_view kPassingErrors[] = {"CLUSTERDOWN", "OVERLOADED", "UNC
 
 }  // namespace
 
+bool MayPass(std::string_view error) {
+  return std::ranges::any_of(kPassingErrors, [error](auto code) { return error.starts_with(code); });
+}
+
 std::string Encoded(std::initializer_list<std::string_view> words) {
   std::string encoded;
   wire::AppendCommand(encoded, words);
@@ -63,8 +67,7 @@ Result<> Client::Call(std::initializer_list<std::string_view> words, const OnRep
 Result<> Client::SitOut(std::string_view error) {
   const Instant now = posix::BootClock();
   if (!failing_since_) failing_since_ = now;
-  const bool passes = std::ranges::any_of(kPassingErrors, [error](auto code) { return error.starts_with(code); });
-  if (passes && now - *failing_since_ < kTransferPatience) {
+  if (MayPass(error) && now - *failing_since_ < kTransferPatience) {
     std::this_thread::sleep_for(kPause);
     return {};
   }
@@ -75,6 +78,10 @@ Error Client::Answered(std::string_view error) const {
   std::string text(error);
   std::ranges::replace(text, '\t', ' ');  // One follows a gateway's CLUSTERDOWN.
   return {Code::kUnavailable, fmt::format("{} answered: {}", name_, Printable(text))};
+}
+
+Error Client::Unexpected(std::string_view command) const {
+  return {Code::kCorrupt, fmt::format("the reply of {} to {} is not as expected", name_, command)};
 }
 
 size_t Client::OnInput(const Bytes& input) {

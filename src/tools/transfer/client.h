@@ -29,6 +29,8 @@ class Client : private StreamHandler {
   // long.
   Result<> SitOut(std::string_view error);
   Error Answered(std::string_view error) const;
+  // For a reply that is no error, and not of the form that `command` has.
+  Error Unexpected(std::string_view command) const;
   void Succeeded() { failing_since_.reset(); }
 
  private:
@@ -46,6 +48,9 @@ class Client : private StreamHandler {
   std::optional<Instant> failing_since_;
   Ticker watchdog_;
 };
+
+// Whether it is an error of an outage or an overload.
+bool MayPass(std::string_view error);
 
 std::string Encoded(std::initializer_list<std::string_view> words);
 

@@ -19,8 +19,8 @@ struct Mistake {
 // Puts keys back as they were before a mistake, unless they have been written since. The archive's log shows every
 // write up to some index, even of the same bytes. A key goes back on condition that it is unwritten after that index,
 // which its owner knows only if it was asked about the key before that index. So no clock decides anything.
-// A write that fails its condition, or that an outage refuses or leaves in doubt, is judged anew. Each keeps the key's
-// version.
+// A write that fails its condition, or that an outage refuses or leaves in doubt, is judged anew. A key ends with the
+// higher of its two versions, so that neither the mistake's messages nor older ones can win again.
 class Undoer {
  public:
   // Reads the log past a time of day. Gives that index for each mistake of the batch, unless its key was written.
@@ -42,15 +42,22 @@ class Undoer {
   struct Errand;
 
   void Read(Errand& errand);
+  void NoteState(Errand& errand, size_t part, const wire::Token& reply);
   void Decide(Errand& errand, std::optional<LogIndex> unwritten_up_to, UnixMs now);
   void Write(Errand& errand, LogIndex unwritten_up_to, UnixMs now);
-  bool Refused(Errand& errand, wire::Reply reply);
+  // Sends MULTI and the commands. If a right is withdrawn, MULTI may be refused, and they then run by themselves.
+  void Queue(Errand& errand, std::span<const std::string> commands, bool writes);
+  // Returns whether the reply is an error, and notes it if so.
+  bool Failed(const wire::Token& reply);
+  // Pauses after an error that may pass, and fails after any other.
+  Result<> SitOutError();
+  Result<> Settle(std::vector<Errand>& errands, const ReadLog& read_log);
   Result<> CountSettled(std::vector<Errand>& errands);
 
   Client& cluster_;
   const bool dry_run_;
   const RowSink on_left_;
-  std::optional<std::string> error_;  // The first of this round.
+  std::optional<std::string> error_;  // The first of this round, or one that will not pass.
   UnixMs tracked_at_ = 0;
   uint64_t put_back_ = 0;
   uint64_t left_ = 0;
@@ -59,7 +66,5 @@ class Undoer {
 
 // The id of the cluster behind a gateway.
 Result<uint64_t> ClusterIdOf(Client& cluster);
-
-UnixMs TimeOfDayNow();
 
 }  // namespace tercet::transfer

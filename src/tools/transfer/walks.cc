@@ -24,7 +24,7 @@ class Walk {
   // `take` gets what the page has found.
   Result<> Next(const Client::OnReply& take) {
     const auto on_page = [&](wire::Reply page) -> Result<> {
-      if (page.size() < 4) return Fail(Code::kCorrupt, fmt::format("the reply to {} is not as expected", command_));
+      if (page.size() < 4 || page[3].type != Type::kArray) return Fail(cluster_.Unexpected(command_));
       shard_ = page[1].type == Type::kNil ? std::nullopt : std::optional(page[1].number);
       key_ = page[2].text;
       return take(page.subspan(4));
@@ -86,7 +86,7 @@ Result<> DeleteKeys(Client& cluster, std::string_view pattern, Slots slots, bool
       keys += found.size();
     } else {
       for (const std::string& key : found) done = done.and_then([&] { return writes.Add(key, Encoded({"DEL", key})); });
-      done = done.and_then([&] { return writes.Finish(); });
+      done = writes.WithDoubts(done.and_then([&] { return writes.Finish(); }));
       keys = writes.applied();
     }
     if (progress.Due()) notice(fmt::format("Keys so far: {}.", keys));

@@ -1,5 +1,7 @@
 #include "tools/transfer/writes.h"
 
+#include <fmt/core.h>
+
 #include "base/transfer_patience.h"
 #include "base/unsent_writes.h"
 
@@ -44,6 +46,12 @@ std::vector<uint64_t> Writes::InDoubt() const {
   return marks;
 }
 
+Result<> Writes::WithDoubts(Result<> outcome) const {
+  if (const size_t count = InDoubt().size(); !outcome && count > 0)
+    outcome.error().message += fmt::format(". Up to {} more keys may or may not have been changed", count);
+  return outcome;
+}
+
 std::string Writes::DoneOutOfTurn(bool or_in_doubt) const {
   const auto done = [=](State state) { return state == State::kDone || (or_in_doubt && state == State::kInDoubt); };
   std::string digits((open_.size() + done_earlier_.size() + 3) / 4, '\0');
@@ -73,7 +81,9 @@ void Writes::Send(Write& write) {
 Result<> Writes::OnReply(Write& write, wire::Reply reply) {
   --unanswered_;
   if (reply[0].type != wire::Token::Type::kInteger) {
-    if (MayHaveRun(reply[0].text)) {
+    if (reply[0].type != wire::Token::Type::kError) {
+      if (!doubt_) doubt_ = client_.Unexpected("a write");
+    } else if (MayHaveRun(reply[0].text)) {
       if (!doubt_) doubt_ = client_.Answered(reply[0].text);
     } else {
       write.state = State::kRefused;

@@ -28,6 +28,8 @@ class Writes {
   }
   // The marks of those that may or may not have run.
   std::vector<uint64_t> InDoubt() const;
+  // Lets a failure say how many those are.
+  Result<> WithDoubts(Result<> outcome) const;
   // Which writes from the first open one on are done, as one bit each in hexadecimal. Empty if none is.
   std::string DoneOutOfTurn(bool or_in_doubt = false) const;
   // Takes those of an earlier run. They are passed over as they are added.
