@@ -1,16 +1,22 @@
 #include "api/quiet_keys.h"
 
+#include "base/glob.h"
 #include "base/hash.h"
 
 namespace tercet {
 namespace {
+
+// For matching one pattern. The keys that are left then count as written.
+constexpr uint64_t kMostGlobSteps = 1'000'000;
+
+std::pair<Slot, std::string_view> WithSlot(std::string_view key) { return {SlotOf(key), key}; }
 
 size_t TrackedBytesOf(std::string_view key) { return key.size() + 160; }
 
 }  // namespace
 
 bool QuietKeys::IsUnwrittenAfter(std::string_view key, LogIndex index) {
-  const auto found = by_key_.find(key);
+  const auto found = by_key_.find(WithSlot(key));
   if (found == by_key_.end()) {
     Track(key);
     return false;
@@ -32,11 +38,19 @@ void QuietKeys::Track(std::string_view key) {
   ++count;
   bytes_ += TrackedBytesOf(key);
   const auto quiet = by_age_.insert(by_age_.end(), {std::string(key), place_, now_});
-  by_key_.emplace(quiet->key, quiet);
+  by_key_.emplace(WithSlot(quiet->key), quiet);
 }
 
 void QuietKeys::OnWritten(const NoOp& keys) {
-  for (auto next = by_key_.lower_bound(keys.key); next != by_key_.end() && keys.Names(next->first);) next = Erase(next);
+  const Slot slot = keys.slot();
+  const std::string_view start = keys.is_pattern() ? GlobPrefix(keys.pattern()) : keys.key;
+  uint64_t steps = 0;
+  for (auto next = by_key_.lower_bound({slot, start}); next != by_key_.end() && next->first.first == slot;) {
+    const std::string_view key = next->first.second;
+    if (keys.is_pattern() ? !key.starts_with(start) : !keys.Names(key)) break;
+    const bool named = !keys.is_pattern() || steps > kMostGlobSteps || GlobMatches(keys.pattern(), key, steps);
+    next = named ? Erase(next) : std::next(next);
+  }
 }
 
 void QuietKeys::Tick(Instant now) {
@@ -56,7 +70,7 @@ QuietKeys::ByKey::iterator QuietKeys::Erase(ByKey::iterator entry) {
 
 bool QuietKeys::EraseOldest(Duration age) {
   if (empty() || now_ - by_age_.front().asked < age) return false;
-  Erase(by_key_.find(by_age_.front().key));
+  Erase(by_key_.find(WithSlot(by_age_.front().key)));
   return true;
 }
 

@@ -49,7 +49,7 @@ class QuietKeys {
     Place since;  // A write may still have been in the open batch, which is the next record of writes.
     Instant asked;
   };
-  using ByKey = std::map<std::string_view, std::list<Quiet>::iterator>;
+  using ByKey = std::map<std::pair<Slot, std::string_view>, std::list<Quiet>::iterator>;
 
   void Track(std::string_view key);
   ByKey::iterator Erase(ByKey::iterator entry);

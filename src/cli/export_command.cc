@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <nlohmann/json.hpp>
 
+#include "base/glob.h"
 #include "base/quantity.h"
 #include "cli/archive/archive_rows.h"
 #include "cli/archive/place_flags.h"
@@ -13,7 +14,6 @@
 #include "cli/data_flags.h"
 #include "cli/flags/values.h"
 #include "cli/key_patterns.h"
-#include "resp/protocol/glob.h"
 #include "tools/transfer/export_file.h"
 #include "tools/transfer/walks.h"
 
@@ -80,7 +80,7 @@ Result<> Export(const ExportFlags& flags) {
     if (!live) return ReadArchive(flags, *pattern, sink);
     return flags.data.Use([&](transfer::Client& client) {
       const bool has_status = flags.data.gateway.host.empty();
-      const std::string_view key = resp::GlobPrefix(*pattern);
+      const std::string_view key = GlobPrefix(*pattern);
       const Result<> warned = has_status ? MentionOtherSite(flags.data) : MentionRefusedWrites(client, key);
       return warned.and_then([&] { return ReadCluster(client, *pattern, flags.slots, sink); });
     });

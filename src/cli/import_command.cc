@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <filesystem>
+
 #include "cli/commands.h"
 #include "cli/data_flags.h"
 #include "cli/flags/tls_flags.h"
@@ -24,8 +26,7 @@ struct RedisFlags {
 struct ImportFlags {
   DataFlags data;
   std::string file;
-  uint64_t from_line = 1;
-  std::string done;
+  transfer::Start start;
   bool part = false;
   RedisFlags redis;
   bool missing = false;
@@ -78,6 +79,13 @@ Result<> Load(const ImportFlags& flags, const std::function<Result<>(transfer::I
   });
 }
 
+std::string TargetOf(const DataFlags& data) {
+  if (!data.gateway.host.empty()) return ToString(data.gateway);
+  if (data.cluster.dir.empty()) return ToString(data.cluster.controllers.front());
+  std::error_code ignored;
+  return std::filesystem::canonical(data.cluster.dir, ignored);
+}
+
 Result<> Import(const ImportFlags& flags) {
   if (flags.missing && flags.overwrite) return Fail(Code::kUsage, "--missing and --overwrite exclude each other");
   if (flags.file.empty() == flags.redis.address.host.empty()) {
@@ -91,9 +99,7 @@ Result<> Import(const ImportFlags& flags) {
   }
   return transfer::Input::Open(flags.file).and_then([&](transfer::Input input) {
     return Load(flags, [&](transfer::Importer& importer) {
-      return importer.PassOver(flags.done).and_then([&] {
-        return importer.LoadFile(std::move(input), flags.from_line, flags.part);
-      });
+      return importer.LoadFile(std::move(input), flags.start, flags.part, TargetOf(flags.data));
     });
   });
 }
@@ -111,8 +117,8 @@ Command ImportCommand() {
               {"FILE", Text(flags->file, "FILE"), "JSON Lines, or CSV with a header. - is the standard input."},
               {"--missing", Switch(flags->missing), "Load only keys that are absent, whatever versions they remember."},
               {"--overwrite", Switch(flags->overwrite), "Load every row, which rolls later writes back."},
-              {"--from-line", Count(flags->from_line, 1, UINT64_MAX), "Go on with an import that has stopped."},
-              {"--done", Text(flags->done, "DIGITS"), "The later rows that it had loaded, as it printed them."},
+              {"--from-line", Count(flags->start.line, 1, UINT64_MAX), "Go on with an import that has stopped."},
+              {"--done", Text(flags->start.done, "DIGITS"), "The later rows that it had loaded, as it printed them."},
               {"--part", Switch(flags->part), "The file is a part of an export, and may lack either end, or be empty."},
               SlotsFlag(flags->slots),
               {"--redis", Endpoint(redis.address), "A Redis or Valkey server, in place of a file."},

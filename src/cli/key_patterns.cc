@@ -2,9 +2,9 @@
 
 #include <fmt/core.h>
 
+#include "base/glob.h"
 #include "base/spelling.h"
 #include "base/text.h"
-#include "resp/protocol/glob.h"
 #include "store/paging.h"
 
 namespace tercet::cli {
@@ -13,7 +13,7 @@ namespace {
 Result<> CheckPattern(std::string_view pattern) {
   if (pattern.empty()) return Fail(Code::kInvalid, "it is empty, as a shell's variable is if it is not set");
   if (pattern.size() > kMaxKeyBytes) return Fail(Code::kInvalid, "a pattern may be at most 4 KiB");
-  if (const std::string_view flaw = resp::FlawOfGlob(pattern); !flaw.empty())
+  if (const std::string_view flaw = FlawOfGlob(pattern); !flaw.empty())
     return Fail(Code::kInvalid, fmt::format("'{}' {}", Printable(pattern), flaw));
   return {};
 }
@@ -42,15 +42,15 @@ Result<std::string> PatternOf(std::string_view prefix, const std::string& match)
 }
 
 archive::Selection SelectionOf(std::vector<std::string> patterns, Slots slots) {
-  std::string_view shared = resp::GlobPrefix(patterns.front());
+  std::string_view shared = GlobPrefix(patterns.front());
   for (const std::string& pattern : patterns) {
-    while (!resp::GlobPrefix(pattern).starts_with(shared)) shared.remove_suffix(1);
+    while (!GlobPrefix(pattern).starts_with(shared)) shared.remove_suffix(1);
   }
   archive::Selection selection{RangeOfPrefix(shared), slots};
   if (TagOf(shared) && slots.Has(shared)) selection.slots = {SlotOf(shared), SlotOf(shared)};
   if (std::ranges::count(patterns, std::string(shared) + '*') > 0) return selection;
   selection.matches = [patterns = std::move(patterns)](std::string_view key) {
-    return std::ranges::any_of(patterns, [key](const std::string& each) { return resp::GlobMatches(each, key); });
+    return std::ranges::any_of(patterns, [key](const std::string& each) { return GlobMatches(each, key); });
   };
   return selection;
 }

@@ -8,6 +8,7 @@
 #include "api/quiet_keys.h"
 #include "archive/read/changes.h"
 #include "base/calendar.h"
+#include "base/glob.h"
 #include "base/quantity.h"
 #include "base/spelling.h"
 #include "base/transfer_patience.h"
@@ -17,7 +18,6 @@
 #include "cli/data_flags.h"
 #include "cli/flags/values.h"
 #include "cli/key_patterns.h"
-#include "resp/protocol/glob.h"
 #include "tools/transfer/export_file.h"
 #include "tools/transfer/undo.h"
 
@@ -148,7 +148,7 @@ class Rollback {
   Result<> ReadPeriod(archive::Changes& changes) {
     std::vector<std::string> unused = flags_.patterns;
     const auto on_write = [&unused](std::string_view key) {
-      std::erase_if(unused, [key](const std::string& pattern) { return resp::GlobMatches(pattern, key); });
+      std::erase_if(unused, [key](const std::string& pattern) { return GlobMatches(pattern, key); });
     };
     if (Result<> read = changes.ReadPeriod(on_write, [this](UnixMs second) { log_second_ = second; }); !read)
       return read;

@@ -3,8 +3,8 @@
 #include <fmt/core.h>
 
 #include "base/calendar.h"
+#include "base/glob.h"
 #include "log/wal/second.h"
-#include "resp/protocol/glob.h"
 
 namespace tercet::feed {
 namespace {
@@ -27,7 +27,7 @@ StreamReader::StreamReader(const Source& source, Xread::Stream& stream, const re
       stream_(stream),
       at_(stream.cursor.at),
       shards_(source.ShardsOf(stream.slots)),
-      prefix_(resp::GlobPrefix(stream.pattern)),
+      prefix_(GlobPrefix(stream.pattern)),
       permit_(permit),
       sees_all_(permit.MayReadAll()),
       most_entries_(most_entries),
@@ -195,7 +195,7 @@ Result<> StreamReader::ReadRecord(Record record, uint64_t position) {
 }
 
 bool StreamReader::Wants(std::string_view key) {
-  return key.starts_with(prefix_) && (stream_.pattern.empty() || resp::GlobMatches(stream_.pattern, key, effort_)) &&
+  return key.starts_with(prefix_) && (stream_.pattern.empty() || GlobMatches(stream_.pattern, key, effort_)) &&
          stream_.slots.Has(key) && (sees_all_ || permit_.MayRead(key));
 }
 

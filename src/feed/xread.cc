@@ -2,9 +2,9 @@
 
 #include <fmt/core.h>
 
+#include "base/glob.h"
 #include "cluster/archive_order.h"
 #include "resp/commands/command_table.h"
-#include "resp/protocol/glob.h"
 
 namespace tercet::feed {
 namespace {
@@ -56,7 +56,7 @@ resp::Parse<Xread::Stream> ParseStream(std::string_view name, std::string_view i
   if (slash != std::string_view::npos) {
     stream.pattern = name.substr(slash + 1);
     const std::string_view flaw =
-        stream.pattern.size() > Xread::kMostPatternBytes ? "is longer than 1 KiB" : resp::FlawOfGlob(stream.pattern);
+        stream.pattern.size() > Xread::kMostPatternBytes ? "is longer than 1 KiB" : FlawOfGlob(stream.pattern);
     if (!flaw.empty()) return Wrong(fmt::format("ERR the pattern of stream '{}' {}", resp::Excerpt(name), flaw));
   }
   return id == "$" ? stream : WithId(stream, id);

@@ -8,6 +8,8 @@
 #include "base/callback.h"
 #include "base/check.h"
 #include "base/codec.h"
+#include "base/raw.h"
+#include "base/slot.h"
 #include "store/state.h"
 
 namespace tercet {
@@ -25,10 +27,22 @@ struct Mutation {
 
 // Keys that a write found already as it wanted them, as a DEL finds an absent key. It changes nothing and never leaves
 // the log. Only a rollback reads it, since it must not undo that write either.
+// All of them are of one slot.
 struct NoOp {
+  // With this end, `key` holds a slot and a pattern, and the slot's keys that fit it are meant. A program that does not
+  // know that sees an empty range.
+  static constexpr std::string_view kEndOfPattern{"\0", 1};
+  static std::string KeyOfPattern(Slot slot, std::string_view pattern) {
+    return std::string(RawBytes(slot)) += pattern;
+  }
+
   std::string_view key;
   std::string_view end;  // Unless it is empty, all keys in [key, end) are meant.
 
+  bool is_pattern() const { return end == kEndOfPattern && key.size() >= sizeof(Slot); }
+  std::string_view pattern() const { return key.substr(sizeof(Slot)); }
+  Slot slot() const { return is_pattern() ? LoadRaw<Slot>(key.data()) : SlotOf(key); }
+  // Requires: it is no pattern.
   bool Names(std::string_view other) const { return end.empty() ? other == key : key <= other && other < end; }
 };
 

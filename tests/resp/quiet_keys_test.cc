@@ -28,11 +28,21 @@ TEST(QuietKeys, KnowOnlyTheLogSinceTheFirstQuestionInThisEpoch) {
 
 TEST(QuietKeys, AWriteEndsExactlyTheKeysThatItNames) {
   QuietKeys quiet;
-  const std::vector<std::string> keys{"a", "aa", "b", "bb", "c"};
+  const std::vector<std::string> keys{"{t}a", "{t}aa", "{t}b", "{t}bb", "{t}c"};
   Track(quiet, keys);
-  quiet.OnWritten({"a"});
-  quiet.OnWritten({"b", "c"});
-  for (const std::string& key : keys) EXPECT_EQ(quiet.IsUnwrittenAfter(key, 20), key == "aa" || key == "c") << key;
+  quiet.OnWritten({"{t}a"});
+  quiet.OnWritten({"{t}b", "{t}c"});
+  for (const std::string& key : keys)
+    EXPECT_EQ(quiet.IsUnwrittenAfter(key, 20), key == "{t}aa" || key == "{t}c") << key;
+}
+
+TEST(QuietKeys, APatternEndsExactlyTheKeysOfItsSlotThatFitIt) {
+  QuietKeys quiet;
+  const std::vector<std::string> keys{"a{t}x", "b{t}1", "b{t}2x", "b{t}3", "b{t}x", "b{u}x", "c{t}x"};
+  Track(quiet, keys);
+  quiet.OnWritten({NoOp::KeyOfPattern(SlotOf("t"), "b*x"), NoOp::kEndOfPattern});
+  for (const std::string& key : keys)
+    EXPECT_EQ(quiet.IsUnwrittenAfter(key, 20), key != "b{t}2x" && key != "b{t}x") << key;
 }
 
 TEST(QuietKeys, WhenFullOnlyOldOnesMakeRoom) {

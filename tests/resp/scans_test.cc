@@ -4,10 +4,10 @@
 
 #include <set>
 
+#include "base/glob.h"
 #include "base/slot.h"
 #include "resp/commands/cursor_table.h"
 #include "resp/harness.h"
-#include "resp/protocol/glob.h"
 
 namespace tercet::resp::scans_test {
 namespace {

@@ -69,9 +69,11 @@ Result<std::unique_ptr<Changes>> Changes::Open(const Repository& place, const Ca
   std::unique_ptr<Changes> changes(
       new Changes(place, from.second, until.second, LogWalk(place, selection, std::move(chains), until.second)));
   for (ShardId shard = first; shard <= last; ++shard) {
-    const ShardImage empty(scratch, shard, {}, kStageBufferBytes / (last - first + 1));
+    const uint64_t bytes = kStageBufferBytes / (last - first + 1);
+    const ShardImage empty(scratch, shard, {}, bytes);
     const BaseInfo& base = catalog.BaseFor(shard, from);
-    changes->shards_.emplace(shard, Shard{base, catalog.BaseFor(shard, until).chain.timed_after, empty, empty, empty});
+    changes->shards_.emplace(
+        shard, Shard{base, catalog.BaseFor(shard, until).chain.timed_after, empty, empty, {empty, bytes}});
     changes->walk_.Add(base);
   }
   return changes;
@@ -110,31 +112,14 @@ Result<> Changes::Apply(const Record& record, std::string_view batch) {
     if (*second != kUnknownSecond) on_second_(*second);
   }
   if (record.kind() == RecordKind::kWrites) shard.last_writes = record.index();
-  if (shard.stage == Stage::kAfter) return NoteLater(shard, batch);
-  TakeStamps(batch);
+  const std::string_view whole = batch;
+  shard.time.RaiseTo(TakeStamps(batch));
+  if (shard.stage == Stage::kAfter) return shard.after.Note(whole, shard.during);
   if (batch.empty()) return {};
   if (shard.stage == Stage::kBefore) return shard.before.Apply(batch);
   shard.changed = true;
   VisitBatch(batch, kSkipStamps, [this](const Entry& entry) { on_write_(entry.key); });
   return shard.during.Apply(batch);
-}
-
-Result<> Changes::NoteLater(Shard& shard, std::string_view batch) {
-  Result<> noted;
-  Buffer tombstone;
-  const auto note = [&](std::string_view key) {
-    tombstone.Clear();
-    AppendMutation(tombstone, {key}, SIZE_MAX);
-    if (noted) noted = shard.after.Apply(tombstone.view());
-    return noted.has_value();
-  };
-  TakeStamps(batch, [&](const NoOp& no_op) {
-    if (no_op.end.empty()) return void(note(no_op.key));
-    Result<> scanned = shard.during.ScanKeys({std::string(no_op.key), std::string(no_op.end)}, note);
-    if (!scanned) noted = std::move(scanned);
-  });
-  VisitBatch(batch, kSkipStamps, [&note](const Entry& entry) { note(entry.key); });
-  return noted;
 }
 
 void Changes::Forget(const std::function<bool(const Shard&)>& is_done) {
@@ -171,8 +156,13 @@ Result<> Changes::Deliver(std::span<Change> changes, const std::function<Result<
   for (size_t first = 0, end = 0; first < changes.size(); first = end) {
     for (uint64_t bytes = 0; end < changes.size() && bytes < kMostBatchBytes; ++end) bytes += changes[end].before.size;
     const std::span<Change> batch = changes.subspan(first, end - first);
-    Result<> taken = FetchBefore(batch, std::span(*origins).subspan(first)).and_then([&] { return take(batch); });
-    if (!taken) return taken;
+    if (Result<> fetched = FetchBefore(batch, std::span(*origins).subspan(first)); !fetched) return fetched;
+    for (Change& change : batch) {
+      Row aged = change.before;
+      aged.AgeTo(shards_.at(change.shard).time);
+      change.before.version = aged.version;
+    }
+    if (Result<> taken = take(batch); !taken) return taken;
     for (Change& change : batch) change.before.value = {};
   }
   return {};
@@ -195,6 +185,7 @@ Result<std::vector<Changes::Origin>> Changes::FindBefore(std::span<Change> chang
     }
     if (older.empty()) return {};
     auto states = place_.ReadBase(shard.base.Path()).and_then([&](const Base& base) {
+      shard.time.RaiseTo(base.manifest.logged());
       return SearchBase(place_, base, older, std::max<size_t>(place_.width() / stretches.size(), 1));
     });
     if (!states) return Fail(states.error());
@@ -241,10 +232,9 @@ Result<std::vector<std::optional<LogIndex>>> Changes::UnwrittenUpTo(std::span<co
   std::vector<std::optional<LogIndex>> indexes;
   for (const auto& [first, end] : SplitByShard(batch)) {
     Shard& shard = shards_.at(batch[first].shard);
-    const Result<Found> found = shard.after.Find(QueryOfKeys(batch.subspan(first, end - first)));
+    const auto found = shard.after.Name(QueryOfKeys(batch.subspan(first, end - first)));
     if (!found) return Fail(found.error());
-    for (const bool written : found->decided)
-      indexes.push_back(written ? std::nullopt : std::optional(shard.last_writes));
+    for (const bool written : *found) indexes.push_back(written ? std::nullopt : std::optional(shard.last_writes));
   }
   return indexes;
 }

@@ -1,12 +1,14 @@
 #pragma once
 
 #include "archive/catalog.h"
+#include "archive/read/later_writes.h"
 #include "archive/read/log_walk.h"
 #include "archive/read/shard_image.h"
 
 namespace tercet::archive {
 
-// A key that was written in a period. The rows are as they were stored, whatever has expired since.
+// A key that was written in a period. The rows are as they were stored, whatever has expired since, but
+// `before` has no version that the cluster would have forgotten by now.
 struct Change {
   ShardId shard = 0;
   std::string key;
@@ -47,10 +49,11 @@ class Changes {
   struct Shard {
     BaseInfo base;
     LogIndex until_timed_after = 0;
-    // What the log writes in each stage. The last has only the keys.
+    // What the log writes in each stage.
     ShardImage before;
     ShardImage during;
-    ShardImage after;
+    LaterWrites after;
+    ShardTime time;  // As far as the log has been read.
     Stage stage = Stage::kBefore;
     bool changed = false;
     LogIndex last_writes = 0;
@@ -66,7 +69,6 @@ class Changes {
 
   Result<> Advance(UnixMs goal = UINT64_MAX);
   Result<> Apply(const Record& record, std::string_view batch);
-  static Result<> NoteLater(Shard& shard, std::string_view batch);
   void Forget(const std::function<bool(const Shard&)>& is_done);
   Result<std::vector<Origin>> FindBefore(std::span<Change> changes);
   Result<> FetchBefore(std::span<Change> changes, std::span<const Origin> origins);

@@ -90,10 +90,10 @@ Result<std::vector<LogWalk::Sifted>> LogWalk::Sift(const std::vector<Piece>& pie
     std::string_view whole = record.batch();
     if (!AppendSelected(batch, whole, selection_, kSkipStamps)) return Fail(UnknownWrites());
     Buffer no_ops;
-    TakeStamps(whole, [&](const NoOp& no_op) {
+    const ShardTime time = TakeStamps(whole, [&](const NoOp& no_op) {
       if (!no_op.end.empty() || selection_.Has(no_op.key)) AppendNoOp(no_ops, no_op);
     });
-    batch.insert(0, no_ops.view());
+    batch.insert(0, EncodeStamps(time).append(no_ops.view()));
   }
   return sifted;
 }

@@ -50,9 +50,10 @@ enum class Keys : uint8_t { kNone, kFirst, kAll, kPairs };
 // The keys that a scan, or a command with a `job`, may meet.
 enum class Reach : uint8_t {
   kEveryKey,
-  kPrefix,  // Those that begin with its first argument.
-  kRange,   // Those from its first argument up to its second.
-  kMatch,   // Those that fit a MATCH among the options, which follow two arguments.
+  kPrefix,   // Those that begin with its first argument.
+  kRange,    // Those from its first argument up to its second.
+  kMatch,    // Those that fit a MATCH among the options, which follow two arguments.
+  kPattern,  // Those that fit its second argument.
 };
 
 // What must be read of a command's keys before it runs.

@@ -4,12 +4,12 @@
 
 #include <algorithm>
 
+#include "base/glob.h"
 #include "resp/commands/conditions.h"
 #include "resp/commands/key_estimate.h"
 #include "resp/commands/privileges.h"
 #include "resp/commands/set_words.h"
 #include "resp/commands/versioned.h"
-#include "resp/protocol/glob.h"
 #include "store/paging.h"
 
 namespace tercet::resp {
@@ -22,7 +22,7 @@ constexpr uint64_t kMostSteps = 16'000'000;
 KeyRange RangeOf(const Command& command, Args args) {
   if (command.reach == Reach::kPrefix) return RangeOfPrefix(args[1]);
   if (command.reach == Reach::kRange) return {std::string(args[1]), std::string(args[2])};
-  std::string_view pattern;
+  std::string_view pattern = command.reach == Reach::kPattern ? args[2] : "";
   for (size_t i = 3; command.reach == Reach::kMatch && i + 1 < args.size(); i += 2) {
     if (Is(args[i], "match")) pattern = args[i + 1];
   }
@@ -120,7 +120,8 @@ bool Permit::MayReadKeysOf(const Command& command, Args args) const {
     }
     // So may the bounds of a range that is empty.
     const KeyRange range = RangeOf(command, args);
-    return command.reach == Reach::kMatch || IsEmpty(range) ? MayReadAll() : Covers(range, {.read = true});
+    const bool shows_other_keys = command.reach == Reach::kMatch || command.reach == Reach::kPattern;
+    return shows_other_keys || IsEmpty(range) ? MayReadAll() : Covers(range, {.read = true});
   }
   for (size_t i = 1; i < command.KeysEnd(args.size()); i += command.key_step()) {
     if (!may_read(args[i])) return false;

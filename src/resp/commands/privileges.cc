@@ -35,6 +35,11 @@ constexpr std::string_view kBlind =
     "set setex psetex mset setnx msetnx append setrange import del unlink delifnewer delprefix delrange expire pexpire "
     "expireat pexpireat persist exists type touch strlen getversion watch";
 
+// Commands that take the right of another. They are how a gateway asks for its clients' SCAN and DBSIZE, and how
+// `tercet delete` deletes the keys that are absent.
+using Form = std::pair<std::string_view, std::string_view>;
+constexpr Form kForms[] = {{"scanfrom", "scan"}, {"countfrom", "dbsize"}, {"willdel", "del"}};
+
 std::vector<std::string_view> WordsOf(std::string_view list) {
   std::vector<std::string_view> words;
   for (const auto word : std::views::split(list, ' ')) words.emplace_back(word.begin(), word.end());
@@ -74,10 +79,9 @@ class PrivilegeTable {
  public:
   PrivilegeTable() {
     for (const Command* command : AllCommands()) {
-      if (command->verb != Verb::kScanFrom && command->verb != Verb::kCountFrom) Add(*command);
+      if (std::ranges::count(kForms, command->name, &Form::first) == 0) Add(*command);
     }
-    // These are how a gateway asks for its clients' SCAN and DBSIZE.
-    for (const auto& [form, name] : {std::pair("scanfrom", "scan"), {"countfrom", "dbsize"}}) {
+    for (const auto& [form, name] : kForms) {
       places_.emplace(FindCommand(form), size_t{places_.at(FindCommand(name))});
     }
   }

@@ -1,4 +1,5 @@
 // DELPREFIX and DELRANGE. The owner finds the keys at the command's place in the log, and logs a tombstone for each.
+// WILLDEL stands for the absent keys of a deletion that is too wide for those.
 
 #include <fmt/core.h>
 
@@ -50,6 +51,39 @@ class RangeDeletion final : public Job {
   std::optional<uint64_t> limit_;
 };
 
+// It changes nothing. A rollback then leaves the keys of the slot that fit the pattern, as it does after a DEL of each.
+class AnnouncedDeletion final : public Job {
+ public:
+  AnnouncedDeletion(Protocol protocol, std::string_view key, std::string_view pattern)
+      : Job(protocol), key_(key), no_op_(NoOp::KeyOfPattern(SlotOf(key), pattern)) {
+    only_deletes = true;
+    kind = Kind::kUpdate;
+  }
+
+  // Only a write that reads is decided at its place in the log.
+  Query MakeQuery() const override {
+    Query query{.keys_only = true};
+    query.keys.Add(key_);
+    return query;
+  }
+  size_t request_bytes() const override { return sizeof(AnnouncedDeletion) + key_.size() + no_op_.size(); }
+
+  Outcome Run(std::span<const Row> /*rows*/, std::vector<Mutation>& changes) override {
+    changes.push_back({.key = no_op_, .value = NoOp::kEndOfPattern, .no_op = true});
+    reply.Integer(0);
+    return Outcome::kDone;
+  }
+
+ private:
+  std::string key_;
+  std::string no_op_;
+};
+
+Parse<std::shared_ptr<Job>> WillDel(Args args, Protocol protocol) {
+  if (args[2].size() > kMaxKeyBytes) return Wrong("ERR a pattern may be at most 4 KiB");
+  return std::make_shared<AnnouncedDeletion>(protocol, args[1], args[2]);
+}
+
 // Every key of `range` begins with `common`.
 Parse<std::shared_ptr<Job>> Delete(KeyRange range, std::string_view common, Args options, Protocol protocol) {
   std::optional<uint64_t> limit;
@@ -82,6 +116,8 @@ constexpr auto kRangeDeletionRows = std::to_array<Command>({
      .job = DelPrefix, .summary = "Deletes the keys under a prefix inside one {tag}, atomically. Option: LIMIT."},
     {.name = "delrange", .arity = -3, .group = Group::kWrite, .keys = Keys::kFirst, .reach = Reach::kRange,
      .job = DelRange, .summary = "Deletes the keys in [start, end) inside one {tag}, atomically. Option: LIMIT."},
+    {.name = "willdel", .arity = 3, .group = Group::kWrite, .keys = Keys::kFirst, .reach = Reach::kPattern,
+     .job = WillDel, .summary = "Keeps a rollback from bringing back the keys of a key's slot that fit a pattern."},
 });
 // clang-format on
 

@@ -9,10 +9,10 @@
 #include <utility>
 #include <vector>
 
+#include "base/glob.h"
 #include "base/version.h"
 #include "resp/commands/key_estimate.h"
 #include "resp/commands/keyless.h"
-#include "resp/protocol/glob.h"
 #include "runtime/descriptor_shares.h"
 
 namespace tercet::resp {

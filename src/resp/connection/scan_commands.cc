@@ -6,10 +6,10 @@
 #include <utility>
 
 #include "base/bulk.h"
+#include "base/glob.h"
 #include "base/slot.h"
 #include "resp/commands/cell.h"
 #include "resp/connection/count_prefix.h"
-#include "resp/protocol/glob.h"
 #include "store/bundle.h"
 #include "store/key.h"
 #include "store/steps.h"

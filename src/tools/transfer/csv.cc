@@ -169,6 +169,7 @@ Result<> ReadCsv(Input& input, const LineSink& sink, const Notice& notice) {
     if (!more || !*more) return more.map([](bool) {});
     const uint64_t line = input.number();
     auto cells = Split(input.line(), *header, &input);
+    if (input.passed_over()) continue;
     if (!cells) return Fail(input.Blame(line, cells.error().message));
     if (std::ranges::all_of(*cells, IsBlank)) continue;
     if (std::ranges::equal(*cells, header->cells, {}, &Cell::text, &Cell::text)) {

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <atomic>
+#include <csignal>
+
 #include "tools/transfer/csv.h"
 #include "tools/transfer/json_lines.h"
 #include "tools/transfer/redis_walk.h"
@@ -10,11 +13,28 @@ namespace tercet::transfer {
 namespace {
 
 constexpr size_t kMostNamedLines = 10;
+constexpr size_t kRowsPerCheckpoint = 1024;
+
+std::atomic<bool> interrupted = false;
+
+// The first signal also ends a wait for input. A second ends the process.
+void CatchInterruption() {
+  struct sigaction action {};
+  action.sa_handler = [](int /*number*/) { interrupted = true; };
+  action.sa_flags = SA_RESETHAND;
+  for (const int number : {SIGINT, SIGTERM}) {
+    if (struct sigaction was{}; sigaction(number, nullptr, &was) == 0 && was.sa_handler != SIG_IGN)
+      sigaction(number, &action, nullptr);
+  }
+}
+
+Result<> UnlessInterrupted(Result<> outcome) {
+  return interrupted ? Fail(Code::kUnavailable, "the import was interrupted") : std::move(outcome);
+}
 
 }  // namespace
 
 Result<> Importer::Add(const Row& row, uint64_t line) {
-  if (!slots_.Has(row.key)) return {};
   if (row.expires_at != 0 && row.expires_at <= TimeOfDayNow()) ++expired_;
   if (progress_.Due()) {
     const std::string place = fmt::format(", which are all before line {}", writes_.first_open().value_or(line));
@@ -63,36 +83,56 @@ Result<> Importer::ReadFile(Input& input, const LineSink& sink, bool may_be_part
   return ReadCsv(input, take, notice_);
 }
 
-Result<> Importer::LoadFile(Input input, uint64_t from_line, bool may_be_part) {
-  uint64_t next_line = from_line;
+Result<> Importer::LoadFile(Input input, const Start& start, bool may_be_part, std::string_view target) {
+  // Rows that are sent to a connection which never opens would count as in doubt.
+  if (Result<> ready = writes_.PassOver(start.done).and_then([this] { return cluster_.Await(); }); !ready) return ready;
+  const std::string task = fmt::format("{} {}-{}", target, slots_.first, slots_.last);
+  Result<CheckpointFile> saved = CheckpointFile::Open(input, task, start, notice_);
+  if (!saved) return Fail(saved.error());
+  CatchInterruption();
+  input.PassOverLinesBefore(start.line);
+  uint64_t next_line = start.line;
+  uint64_t rows = 0;
   const auto take = [&](const Row& row, uint64_t line) -> Result<> {
-    if (line < from_line) return {};
+    if (line < start.line || interrupted) return UnlessInterrupted({});
     if (const auto excess = Excess(row.key, row.value.value_or("").size())) return Fail(input.Blame(line, *excess));
     next_line = input.number() + 1;
+    if (!slots_.Has(row.key)) return {};
+    if (rows++ % kRowsPerCheckpoint == 0)
+      saved->Save(CheckpointAt(line, start, writes_.MaybeSentWithin(kRowsPerCheckpoint)), false);
     return Add(row, line);
   };
-  Result<> read = ReadFile(input, take, may_be_part);
+  Result<> read = UnlessInterrupted(ReadFile(input, take, may_be_part));
+  // That an export was cut short is found only after its last row.
+  const bool all_read = read || read.error().code == Code::kCorrupt;
   Result<> done = writes_.Finish().and_then([&] { return std::move(read); });
-  const bool rows_left = writes_.first_open() || !input.ended();
-  if (!done && rows_left) done.error().message += HowToGoOn(writes_.first_open().value_or(next_line));
+  const Checkpoint checkpoint = CheckpointAt(next_line, start, writes_.DoneOutOfTurn(true));
+  const bool finished = all_read && !writes_.first_open();
+  const bool untouched = start == Start() && loaded() == 0 && !checkpoint.has_doubts();
+  finished || untouched ? saved->Remove() : saved->Save(checkpoint, true);
+  if (finished || checkpoint.without_doubts == Start()) return done;
+  done.error().message += fmt::format(". {}{}", NameDoubts(), checkpoint.HowToGoOn());
   return done;
 }
 
-std::string Importer::HowToGoOn(uint64_t line) const {
-  const std::string later = writes_.DoneOutOfTurn();
-  const std::string flags = fmt::format("--from-line {}{}{}", line, later.empty() ? "" : " --done ", later);
+Checkpoint Importer::CheckpointAt(uint64_t next_line, const Start& start, std::string maybe_sent) const {
+  const uint64_t line = writes_.first_open().value_or(next_line);
+  Checkpoint checkpoint{{line, std::move(maybe_sent)}, {line, writes_.DoneOutOfTurn()}};
+  // The same command again must not pass for a choice. A zero at the end changes nothing.
+  if (checkpoint.has_doubts() && checkpoint.with_doubts == start) checkpoint.with_doubts.done += '0';
+  return checkpoint;
+}
+
+std::string Importer::NameDoubts() const {
   const std::vector<uint64_t> lines = writes_.InDoubt();
-  if (lines.empty()) return line == 1 && later.empty() ? "" : ". To go on after the rows that are done, add " + flags;
-  return fmt::format(
-      ". {} of the rows may or may not be loaded, the first at these lines: {}. To go on without them, add "
-      "--from-line {} --done {}. To send them again, which undoes what clients have since written to their keys, add "
-      "{}",
-      lines.size(), fmt::join(std::span(lines).first(std::min(lines.size(), kMostNamedLines)), ", "), line,
-      writes_.DoneOutOfTurn(true), flags);
+  if (lines.empty()) return "";
+  return fmt::format("{} of the rows may or may not be loaded, the first at these lines: {}. ", lines.size(),
+                     fmt::join(std::span(lines).first(std::min(lines.size(), kMostNamedLines)), ", "));
 }
 
 Result<> Importer::LoadRedis(Client& redis, RedisWatch& watch) {
-  const Result<> read = ReadRedis(redis, watch, slots_, [this](const Row& row) { return Add(row, 0); }, notice_);
+  const Result<> read = ReadRedis(
+      redis, watch, slots_, [this](const Row& row) { return Add(row, 0); }, notice_);
   return writes_.WithDoubts(writes_.Finish()).and_then([&] { return read; });
 }
 

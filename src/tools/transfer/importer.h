@@ -1,5 +1,6 @@
 #pragma once
 
+#include "tools/transfer/checkpoint.h"
 #include "tools/transfer/input.h"
 #include "tools/transfer/progress.h"
 #include "tools/transfer/redis_state.h"
@@ -12,12 +13,11 @@ class Importer {
  public:
   // `rule` is NEWER, MISSING or OVERWRITE. Rows of other slots are passed over.
   Importer(Client& cluster, std::string rule, Slots slots, Notice notice)
-      : writes_(cluster), rule_(std::move(rule)), slots_(slots), notice_(std::move(notice)) {}
+      : cluster_(cluster), writes_(cluster), rule_(std::move(rule)), slots_(slots), notice_(std::move(notice)) {}
 
   // JSON Lines or CSV. A failure names the line from which to go on, since all rows before it are loaded.
-  Result<> LoadFile(Input input, uint64_t from_line, bool may_be_part);
-  // The rows after that line that the failure named as done.
-  Result<> PassOver(std::string_view done) { return writes_.PassOver(done); }
+  // SIGINT and SIGTERM then end it as a failure does. `target` names the cluster.
+  Result<> LoadFile(Input input, const Start& start, bool may_be_part, std::string_view target);
   // The strings of the database that the client has selected.
   Result<> LoadRedis(Client& redis, RedisWatch& watch);
 
@@ -27,9 +27,12 @@ class Importer {
 
  private:
   Result<> ReadFile(Input& input, const LineSink& sink, bool may_be_part);
-  std::string HowToGoOn(uint64_t line) const;
+  // `next_line` is where the rows that have not been added begin.
+  Checkpoint CheckpointAt(uint64_t next_line, const Start& start, std::string maybe_sent) const;
+  std::string NameDoubts() const;
   Result<> Add(const Row& row, uint64_t line);
 
+  Client& cluster_;
   Writes writes_;
   std::string rule_;
   Slots slots_;

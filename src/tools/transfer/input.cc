@@ -4,7 +4,9 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <filesystem>
 
+#include "base/hash.h"
 #include "base/spelling.h"
 #include "tools/transfer/empty_export.h"
 
@@ -35,7 +37,11 @@ Result<Input> Input::Open(const std::string& path) {
   if (!file) return posix::SystemFailure("can't open", path);
   Input input(path == "-" ? "the standard input" : path, std::move(file));
   input.empty_export_ = IsEmptyExport(input.file_);
+  std::error_code irregular;
+  const auto whole_path = std::filesystem::canonical(path == "-" ? "/dev/stdin" : path, irregular);
+  const uint64_t size = std::filesystem::file_size(whole_path, irregular);
   if (auto filled = input.Fill(); !filled) return Fail(filled.error());
+  if (!irregular) input.identity_ = {whole_path, Hash(input.buffer_, size)};
   for (const auto& [start, advice] : kNotText) {
     if (input.buffer_.starts_with(start)) return Fail(Code::kInvalid, fmt::format("{} {}", input.name_, advice));
   }

@@ -20,8 +20,15 @@ class Input {
   std::string_view line() const { return std::string_view(buffer_).substr(begin_, end_ - begin_); }
   std::string_view ending() const { return std::string_view(buffer_).substr(end_, next_ - end_); }
   uint64_t number() const { return number_; }
-  // Whether Next has found the end.
-  bool ended() const { return !file_ && begin_ == buffer_.size(); }
+  // Rows that lie wholly before this line are not judged.
+  void PassOverLinesBefore(uint64_t line) { first_judged_ = line; }
+  bool passed_over() const { return number_ < first_judged_; }
+  // Null unless it is a regular file. It has the whole path, and a number that tells it from others of that name.
+  struct Identity {
+    std::string path;
+    uint64_t fingerprint = 0;
+  };
+  const std::optional<Identity>& identity() const { return identity_; }
   bool empty_export() const { return empty_export_; }
 
   // "FILE, line N: cause".
@@ -38,6 +45,8 @@ class Input {
   size_t end_ = 0;
   size_t next_ = 0;
   uint64_t number_ = 0;
+  uint64_t first_judged_ = 0;
+  std::optional<Identity> identity_;
   bool repeat_ = false;
   bool empty_export_ = false;
 };

@@ -2,7 +2,11 @@
 
 #include <fmt/core.h>
 
+#include <bitset>
+
+#include "base/glob.h"
 #include "base/text.h"
+#include "base/unsent_writes.h"
 #include "tools/transfer/progress.h"
 #include "tools/transfer/writes.h"
 
@@ -43,6 +47,39 @@ class Walk {
   std::string key_;
 };
 
+// A key for each of the slots in which keys may fit the pattern.
+std::vector<std::string> KeysOfSlots(std::string_view pattern, Slots slots) {
+  if (const std::optional<std::string_view> tag = TagOf(GlobPrefix(pattern))) {
+    const std::string key = fmt::format("{{{}}}", *tag);
+    return slots.Has(key) ? std::vector{key} : std::vector<std::string>();
+  }
+  std::vector<std::string> keys;
+  std::bitset<kSlotCount> found;
+  for (uint64_t number = 0; keys.size() < slots.last - slots.first + 1U; ++number) {
+    std::string key = std::to_string(number);
+    if (!slots.Has(key) || found[SlotOf(key)]) continue;
+    found.set(SlotOf(key));
+    keys.push_back(std::move(key));
+  }
+  return keys;
+}
+
+// The walk finds no key that is absent, though a rollback could bring it back. So the log gets the pattern itself. That
+// comes first: a key is then either put back before the walk begins, or not at all.
+Result<> AnnounceDeletion(Client& cluster, std::string_view pattern, Slots slots, const Notice& notice) {
+  Writes writes(cluster);
+  Result<> done;
+  for (const std::string& key : KeysOfSlots(pattern, slots))
+    done = done.and_then([&] { return writes.Add(key, Encoded({"WILLDEL", key, pattern})); });
+  done = done.and_then([&] { return writes.Finish(); });
+  if (done) return done;
+  // A process of release 0.6.0 lacks the command, and a user may have the right to each key but not to their range.
+  const std::string& why = done.error().message;
+  if (!ErrorHasClause(why, "answered: ERR unknown command") && !ErrorHasClause(why, "must cover every key")) return done;
+  notice(fmt::format("warning: a rollback may bring back keys that are absent now, since {}", why));
+  return {};
+}
+
 }  // namespace
 
 Result<> ReadCluster(Client& cluster, std::string_view pattern, Slots slots, const RowSink& sink) {
@@ -73,9 +110,9 @@ Result<std::optional<std::string>> RefusalOfWrites(Client& cluster, std::string_
 
 Result<> DeleteKeys(Client& cluster, std::string_view pattern, Slots slots, bool dry_run, uint64_t& keys,
                     const Notice& notice) {
+  Result<> done = dry_run ? Result<>() : AnnounceDeletion(cluster, pattern, slots, notice);
   Writes writes(cluster);
   Progress progress;
-  Result<> done;
   for (Walk walk(cluster, "SCANFROM", pattern, slots); done && !walk.ended();) {
     std::vector<std::string> found;
     done = walk.Next([&](wire::Reply page) {

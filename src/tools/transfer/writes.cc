@@ -13,6 +13,15 @@ constexpr size_t kMostOpen = 16384;
 constexpr size_t kMostOpenBytes = 16 * kMiB;
 constexpr std::string_view kDigits = "0123456789abcdef";
 
+std::string HexOfBits(size_t count, const auto& bit) {
+  std::string digits((count + 3) / 4, '\0');
+  for (size_t i = 0; i < count; ++i) {
+    if (bit(i)) digits[i / 4] |= 8 >> i % 4;
+  }
+  for (char& digit : digits) digit = kDigits[digit];
+  return digits.erase(digits.find_last_not_of('0') + 1);
+}
+
 }  // namespace
 
 // A user who may not name its connection only gets -UNCERTAIN sooner.
@@ -54,12 +63,13 @@ Result<> Writes::WithDoubts(Result<> outcome) const {
 
 std::string Writes::DoneOutOfTurn(bool or_in_doubt) const {
   const auto done = [=](State state) { return state == State::kDone || (or_in_doubt && state == State::kInDoubt); };
-  std::string digits((open_.size() + done_earlier_.size() + 3) / 4, '\0');
-  for (size_t i = 0; i < open_.size() + done_earlier_.size(); ++i) {
-    if (i < open_.size() ? done(open_[i].state) : done_earlier_[i - open_.size()]) digits[i / 4] |= 8 >> i % 4;
-  }
-  for (char& digit : digits) digit = kDigits[digit];
-  return digits.erase(digits.find_last_not_of('0') + 1);
+  return HexOfBits(open_.size() + done_earlier_.size(),
+                   [&](size_t i) { return i < open_.size() ? done(open_[i].state) : done_earlier_[i - open_.size()]; });
+}
+
+std::string Writes::MaybeSentWithin(size_t more) const {
+  return HexOfBits(open_.size() + std::max(more, done_earlier_.size()),
+                   [&](size_t i) { return i < open_.size() + more || done_earlier_[i - open_.size()]; });
 }
 
 Result<> Writes::PassOver(std::string_view done) {

@@ -32,6 +32,8 @@ class Writes {
   Result<> WithDoubts(Result<> outcome) const;
   // Which writes from the first open one on are done, as one bit each in hexadecimal. Empty if none is.
   std::string DoneOutOfTurn(bool or_in_doubt = false) const;
+  // The same for those that may have been sent by the time that so many more have been added.
+  std::string MaybeSentWithin(size_t more) const;
   // Takes those of an earlier run. They are passed over as they are added.
   Result<> PassOver(std::string_view done);
 

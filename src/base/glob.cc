@@ -1,10 +1,10 @@
-#include "resp/protocol/glob.h"
+#include "base/glob.h"
 
 #include <algorithm>
 #include <cstdint>
 #include <optional>
 
-namespace tercet::resp {
+namespace tercet {
 namespace {
 
 uint8_t Take(std::string_view& pattern) {
@@ -96,4 +96,4 @@ std::string_view FlawOfGlob(std::string_view pattern) {
 
 std::string_view GlobPrefix(std::string_view pattern) { return pattern.substr(0, pattern.find_first_of("*?[\\")); }
 
-}  // namespace tercet::resp
+}  // namespace tercet

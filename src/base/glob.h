@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <string_view>
 
-namespace tercet::resp {
+namespace tercet {
 
 // Redis's patterns: *, ?, [a-z], [^a] and backslash. Takes at most pattern.size() * text.size() steps.
 bool GlobMatches(std::string_view pattern, std::string_view text);
@@ -17,4 +17,4 @@ std::string_view FlawOfGlob(std::string_view pattern);
 // A prefix of every text that `pattern` matches.
 std::string_view GlobPrefix(std::string_view pattern);
 
-}  // namespace tercet::resp
+}  // namespace tercet

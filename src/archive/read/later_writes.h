@@ -1,0 +1,34 @@
+#pragma once
+
+#include <boost/icl/interval_set.hpp>
+#include <map>
+
+#include "archive/read/shard_image.h"
+
+namespace tercet::archive {
+
+// Which keys of one shard the log names after a period: by a write, or by a no-op of the key, a range or a pattern.
+// Ranges are merged, and compared with the period's keys only when they fill their room. So a client that deletes one
+// range again and again costs no more than one that deletes keys.
+class LaterWrites {
+ public:
+  // `keys` is empty, and the ranges may take `range_bytes` of memory.
+  LaterWrites(ShardImage keys, uint64_t range_bytes) : keys_(std::move(keys)), most_range_bytes_(range_bytes) {}
+
+  // `period` has all keys that will be asked about.
+  Result<> Note(std::string_view batch, ShardImage& period);
+  // For each of the query's keys.
+  Result<std::vector<bool>> Name(const Query& query);
+
+ private:
+  Result<> NoteKey(std::string_view key);
+  Result<> ReplaceRangesByKeys(ShardImage& period);
+
+  ShardImage keys_;  // As tombstones.
+  boost::icl::interval_set<std::string> ranges_;
+  uint64_t range_bytes_ = 0;  // At most.
+  uint64_t most_range_bytes_;
+  std::map<std::string, boost::icl::interval_set<uint32_t>> slots_by_pattern_;
+};
+
+}  // namespace tercet::archive
