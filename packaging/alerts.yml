@@ -1,4 +1,4 @@
-# Prometheus alert rules. Scrape every node, controller and gateway, with one job for each cluster.
+# Prometheus alert rules. Scrape every node, controller, gateway and feed, with one job for each cluster.
 # The manual's page on monitoring says more about each alert.
 groups:
   - name: tercet
@@ -191,6 +191,16 @@ groups:
         annotations:
           summary: "The gateway {{ $labels.instance }} has crashed."
           action: "Read its log."
+
+      - alert: TercetFeedDown
+        expr: >
+          tercet_feed_serving == 0
+          or (up == 0 and on (job, instance) last_over_time(tercet_feed_serving[1w]))
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The feed {{ $labels.instance }} gives its readers no changes."
+          action: "Ask its /health, or start it."
 
       - alert: TercetEtcdRefuses
         # A process may count an event before its first scrape, and increase() needs an earlier sample.

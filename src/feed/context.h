@@ -1,10 +1,16 @@
 #pragma once
 
+#include <functional>
+
 #include "feed/source.h"
 #include "resp/commands/keyless.h"
 #include "resp/connection/permits.h"
 
 namespace tercet::feed {
+
+// For how long nobody is told that the repository fails to answer.
+inline constexpr Duration kRepositoryPatience = 10s;
+inline constexpr std::string_view kSlowRepository = "the archive's repository is slow to answer";
 
 // What the connections of one feed share, and what they tell their clients of it.
 class Context final : public resp::Host {
@@ -25,6 +31,9 @@ class Context final : public resp::Host {
   void DescribeCluster(resp::Args args, resp::Reply& reply) const override;
 
   mutable resp::Permits permits{std::make_shared<auth::Users>()};
+  // Unless the users file has turned bad. Its edit may have removed any user, and no status of the cluster tells of a
+  // feed, so nobody gets a change until it is mended. That loses nothing, since each reader has its id.
+  std::function<bool()> knows_its_users;
   resp::Figures counts;
   size_t reply_bytes = 0;  // That wait for their clients.
 

@@ -26,13 +26,15 @@ Server::Server(Runtime& runtime, std::shared_ptr<const archive::Repository> repo
         for (auto& [id, session] : sessions_) session.Tick();
       }) {
   context_.counts.started = runtime.Now();
+  context_.knows_its_users = [this] { return keyring_.state().complaint.empty(); };
 }
 
 Result<> Server::Start() {
   if (Result<> opened = keyring_.Open(); !opened) return opened;
   OnUsersChanged();
   ReadTimelines();
-  FrontDoor::Routes routes{.client = [this](std::unique_ptr<Stream> stream) { Accept(std::move(stream)); },
+  FrontDoor::Routes routes{.http = [this](std::unique_ptr<Stream> stream) { pages_.Accept(std::move(stream)); },
+                           .client = [this](std::unique_ptr<Stream> stream) { Accept(std::move(stream)); },
                            .open_clients = [this] { return sessions_.size(); }};
   return FrontDoor::Open(runtime_, options_.listen, std::move(routes)).map([this](std::unique_ptr<FrontDoor> door) {
     door_ = std::move(door);

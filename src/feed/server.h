@@ -4,6 +4,7 @@
 #include <map>
 
 #include "auth/keyring.h"
+#include "feed/pages.h"
 #include "feed/session.h"
 #include "runtime/schedule.h"
 #include "web/front_door.h"
@@ -38,6 +39,7 @@ class Server {
   const Options options_;
   Context context_;
   auth::Keyring keyring_;
+  Pages pages_{context_, keyring_};
   std::map<uint64_t, Session> sessions_;
   std::deque<uint64_t> queue_;  // Those that want a turn on a worker.
   size_t turns_ = 0;            // Under way.

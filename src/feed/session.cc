@@ -12,8 +12,7 @@ constexpr resp::Command kXinfo{.name = "xinfo"};
 constexpr size_t kMostInputBytes = 64 * kKiB;
 constexpr std::string_view kTooLong = "ERR a command to the change feed may be at most 64 KiB";
 constexpr std::string_view kNoAuth = "NOAUTH Authentication required.";
-// For how long a reader is not told that the repository fails.
-constexpr Duration kPatience = 10s;
+constexpr std::string_view kUsersUnknown = "TRYAGAIN this feed's users file can't be used; its /health says why";
 
 std::optional<resp::Denial> CheckXread(const resp::Permit& permit) {
   const auth::Privilege privilege = auth::FeedPrivilege();
@@ -121,6 +120,7 @@ void Session::TakeTurn(size_t most_bytes, Task done) {
 
 void Session::OnRead(Result<Reading> reading) {
   wait_->stage = Wait::Stage::kResting;
+  if (!context_.knows_its_users()) return SendError(kUsersUnknown);
   if (!reading) return OnReadError(reading.error());
   behind_ = reading->more;
   if (behind_) hooks_.is_behind(reading->rest);
@@ -136,7 +136,7 @@ void Session::OnRead(Result<Reading> reading) {
 
 void Session::OnReadError(const Error& error) {
   const bool may_pass = archive::MayPass(error);
-  if (may_pass && runtime_.Now() < std::min(wait_->deadline, wait_->sound_at + kPatience)) return;
+  if (may_pass && runtime_.Now() < std::min(wait_->deadline, wait_->sound_at + kRepositoryPatience)) return;
   SendError((may_pass ? "TRYAGAIN " : "ERR ") + error.message);
 }
 
@@ -145,7 +145,7 @@ void Session::Poll() {
   if (client_.permit) trusted_at_ = runtime_.Now();
   if (!wait_) return;
   if (wait_->stage == Wait::Stage::kResting) return AskForTurn();
-  if (runtime_.Now() > wait_->sound_at + kPatience) SendError("TRYAGAIN the archive's repository is slow to answer");
+  if (runtime_.Now() > wait_->sound_at + kRepositoryPatience) SendError(fmt::format("TRYAGAIN {}", kSlowRepository));
 }
 
 void Session::OnUsersChanged() {

@@ -14,6 +14,7 @@ import redis
 from clients.conftest import from_conda_forge
 from ops.test_archive import follow_manual
 from support.cluster import TERCET, Cluster, reserve_ports, wait_until
+from support.meddler import FAULTS, meddling, sweep
 
 PASSWORD = "sesame"
 
@@ -164,3 +165,57 @@ def test_a_server_that_is_loading_is_refused_and_one_node_of_a_cluster_is_named(
         bus, claim = reserve_ports()
         with claim, valkey(tmp_path / "member", "--cluster-enabled", "yes", "--cluster-port", str(bus)) as member:
             assert "one node of a cluster" in outcome(*import_from(cluster, member)).stderr
+
+
+@pytest.mark.parametrize("policy, size, free, imports", [
+    ("volatile-lru", 100_000, 10_000_000, True),
+    ("allkeys-lru", 2000, 1_500_000, True),
+    ("noeviction", 100_000, -1_000_000, True),
+    ("allkeys-lru", 2000, 300_000, False),
+    ("allkeys-lru", 4_000_000, 3_000_000, False),
+])
+def test_a_server_that_is_short_of_memory_loses_no_key(port, tmp_path, policy, size, free, imports):
+    keys = [f"key{number}" for number in range(30_000_000 // size)]
+    with Cluster(tmp_path / "cluster", shards=4, gateway=1) as cluster, redis.Redis(port=port, password=PASSWORD) as source:
+        for key in keys:
+            source.set(key, bytes(size), ex=1000)
+        source.config_set("maxmemory-policy", policy)
+        source.client_kill_filter(_type="normal", skipme=False)  # Its buffers are large now.
+        source.connection_pool.disconnect()
+        source.info()
+        source.config_set("maxmemory", source.info()["used_memory"] + free)
+        done = outcome(*import_from(cluster, port))
+        assert source.dbsize() == len(keys)
+        if imports:
+            assert done.returncode == 0 and redis.Redis(cluster.host, cluster.port).dbsize() == len(keys)
+        else:
+            assert done.returncode == 1 and "maxmemory-policy noeviction" in done.stderr
+
+
+def test_evictions_that_others_cause_fail_the_import(port, tmp_path):
+    with Cluster(tmp_path / "cluster", shards=4, gateway=1) as cluster, redis.Redis(port=port, password=PASSWORD) as source:
+        def evict(words):
+            if words[0] == b"SCAN":
+                source.config_set("maxmemory-policy", "allkeys-lru", "maxmemory", 1)
+                wait_until(lambda: source.dbsize() == 0)
+                source.config_set("maxmemory", 0)
+
+        source.set("key", "value")
+        with meddling(port, evict) as middle:
+            done = outcome(*import_from(cluster, middle))
+        assert done.returncode == 1 and "has evicted keys" in done.stderr
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_it_is_right_or_fails_whichever_reply_of_the_server_goes_wrong(port, tmp_path, fault):
+    def attempt(middle):
+        client.delete("{k}plain", "{k}brief")
+        if outcome(*import_from(cluster, middle)).returncode == 0:
+            assert client.mget("{k}plain", "{k}brief") == [b"1", b"2"]
+            assert client.ttl("{k}plain") == -1 and client.ttl("{k}brief") > 500
+            return True
+
+    with Cluster(tmp_path / "cluster", shards=4, gateway=1) as cluster, redis.Redis(port=port, password=PASSWORD) as source:
+        client = redis.Redis(cluster.host, cluster.port)
+        source.pipeline().set("{k}plain", 1).set("{k}brief", 2, ex=1000).hset("other", "a", 1).execute()
+        assert sweep(port, fault, attempt) > 15

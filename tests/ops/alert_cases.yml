@@ -425,3 +425,22 @@ tests:
             exp_annotations:
               summary: The merge debt of surge keeps rising.
               action: Add merge nodes, unless the surge will end soon.
+
+  - interval: 1m
+    input_series:
+      - {series: 'tercet_feed_serving{job="t",instance="a"}', values: 1x9 0x89}
+      - {series: 'tercet_feed_serving{job="t",instance="b"}', values: 1x9 stale}
+      - {series: 'up{job="t",instance="b"}', values: 1x9 0x89}
+    alert_rule_test:
+      - {alertname: TercetFeedDown, eval_time: 10m}
+      - alertname: TercetFeedDown
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: t, instance: a}
+            exp_annotations:
+              summary: The feed a gives its readers no changes.
+              action: Ask its /health, or start it.
+          - exp_labels: {severity: critical, job: t, instance: b}
+            exp_annotations:
+              summary: The feed b gives its readers no changes.
+              action: Ask its /health, or start it.

@@ -18,7 +18,7 @@ from ops.test_archive import ROWS, folder, load, refusal, small_cluster  # noqa:
 from ops.test_archive_s3 import archiving
 from ops.watch import ROOT
 from support.cluster import TERCET, Cluster, reserve_ports, wait_until
-from support.feed import changes, feed
+from support.feed import changes, feed, page_of
 from support.mock_s3 import error
 
 
@@ -165,3 +165,40 @@ def test_logins_and_mistakes():
                              ("XINFO GROUPS changes", "only XINFO STREAM")):
             with pytest.raises(redis.ResponseError, match=cause):
                 everyone.execute_command(*words.split())
+
+
+def test_a_bad_users_file_or_a_lost_repository_fails_the_probes_and_no_removed_user_reads_on():
+    def await_trouble(cause):
+        wait_until(lambda: cause in page_of(port, "health")[1], what=cause)
+        well = cause == "ok\n"
+        codes = [page_of(port, path)[0] for path in ("live", "metrics", "ready", "health")]
+        assert codes == [200, 200, *[200 if well else 503] * 2]
+        assert f"tercet_feed_serving {well:d}\n" in page_of(port, "metrics")[1]
+
+    def reader(name):
+        return redis.Redis("127.0.0.1", port, username=name, password="secret-of-the-test", decode_responses=True)
+
+    stayer, leaver = (f"user {name} on >secret-of-the-test %R~* +@read\n" for name in ("stayer", "leaver"))
+    Path("users").write_text(stayer + leaver)
+    with Cluster(Path("cluster").absolute(), shards=2, gateway=1) as cluster:
+        cluster.run("archive", "start", "--to=history")
+        with feed("--from=history", "--users-file=users") as port:
+            await_trouble("ok\n")
+            last = wait_until(lambda: reader("leaver").xread({"changes": "$"}, block=30_000))[0][1][-1][0]
+            Path("users").write_text(stayer + "user auditor on >secret-of-the-test ~* +@raed\n")
+            await_trouble("users file can't be used")
+            redis.Redis(cluster.host, cluster.port).set("key", "later")
+            with pytest.raises(redis.ResponseError, match="users file"):
+                reader("leaver").xread({"changes": last}, block=30_000)
+
+            Path("users").write_text(stayer)
+            await_trouble("ok\n")
+            wait_until(lambda: changes(reader("stayer"), last) == {"key": {"value": "later"}})
+            with pytest.raises(redis.AuthenticationError):
+                reader("leaver").ping()
+
+            cluster.run("archive", "stop")
+            Path("history").rename("unmounted")
+            await_trouble("can't read the archive")
+            Path("unmounted").rename("history")
+            await_trouble("ok\n")

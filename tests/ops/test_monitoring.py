@@ -9,6 +9,7 @@ import pytest
 
 from ops.watch import ROOT
 from support.cluster import Cluster, wait_until
+from support.feed import feed, page_of
 
 RULES = ROOT / "packaging/alerts.yml"
 DASHBOARD = ROOT / "packaging/dashboard.json"
@@ -22,12 +23,15 @@ def promtool(*arguments, **options):
 
 @pytest.fixture(scope="module")
 def pages(tmp_path_factory):
-    """Of a leading controller, two that follow, every role and a gateway."""
+    """Of a leading controller, two that follow, every role, a gateway and a feed."""
     with Cluster(tmp_path_factory.mktemp("metrics") / "cluster", shards=4, control=3, gateway=1, tls=True) as cluster:
         cluster.run("bench", "--meters=100", "--rate=1k", "--duration=1s")
         names = [node["name"] for node in cluster.nodes() if node["role"] != "etcd"]
         wait_until(lambda: all(map(cluster.is_well, names)), what="every controller to lead or follow")
-        return {name: {path: cluster.page(name, path) for path in ("metrics", "health")} for name in names}
+        found = {name: {path: cluster.page(name, path) for path in ("metrics", "health")} for name in names}
+        cluster.run("archive", "start", "--to", cluster.dir.parent / "history")
+        with feed("--from", cluster.dir.parent / "history") as port:
+            return {**found, "feed": {path: page_of(port, path)[1] for path in ("metrics", "health")}}
 
 
 def test_every_process_is_healthy_and_has_valid_metrics(pages):

@@ -143,6 +143,12 @@ CASES: dict[str, tuple[Any, ...]] = {
     "versioned creation": ([], [BAD_7], [], "back", None, -2, b"7"),
     "versioned deletion": ([OLD_5], [("DELIFNEWER", 7)], [], "back", b"old", -1, b"7"),
     "redelivered": ([OLD_5], [BAD_7], [BAD_7], "back", b"old", -1, b"7"),
+    "lost its version": ([OLD_5], [BAD], [], "back", b"old", -1, b"5"),
+    "lost only its version": ([OLD_5], [OLD], [], "back", b"old", -1, b"5"),
+    "lost its version and deadline": ([(*OLD_5, "PXAT", LATER)], [BAD, DEL], [], "back", b"old", LATER, b"5"),
+    "lost a deletion's version": ([("DELIFNEWER", 5)], [BAD], [], "back", None, -2, b"5"),
+    "got a lower version": ([OLD_5], [BAD, (*BAD, "IFNEWER", 3)], [], "back", b"old", -1, b"5"),
+    "lost its version again": ([OLD_5], [OLD], [OLD], "left", b"old", -1, None),
     "lost its deadline": ([(*OLD, "PXAT", LATER)], [BAD], [], "back", b"old", LATER, None),
     "got a deadline": ([OLD], [("PEXPIREAT", LATER)], [], "back", b"old", -1, None),
     "expired by mistake": ([OLD], [("PEXPIREAT", SOON)], [], "back", b"old", -1, None),
@@ -249,6 +255,51 @@ def test_a_deletion_of_a_range_keeps_the_keys_that_it_passed_deleted() -> None:
                               ("DELPREFIX", "{d}", "LIMIT", 0)]) == [0, 0, 1, 0]
         cluster.run("rollback", "--from=history", f"--to={to}", f"--until={until}", "--match=*")
         assert [key for key, value in zip(keys, values(cluster, keys)) if value] == ["{b}1", "{b}3", "{c}3", "{d}1"]
+
+
+def test_a_version_that_was_forgotten_before_the_mistake_does_not_come_back() -> None:
+    with Cluster(Path("cluster").absolute(), {"keep_versions_for": "1s"}, shards=1, gateway=1) as cluster:
+        cluster.run("archive", "start", "--to=history")
+        send(cluster, [("DELIFNEWER", "key", 5)])
+        wait_until(lambda: send(cluster, [("GETVERSION", "key")]) == [None])
+        command = make_mistake(cluster, ["key"])
+        cluster.run("config", "set", "keep_versions_for", "1h")
+        assert cluster.run(*command, "--match=key").stdout == counts(1, 0)
+        assert send(cluster, [("GET", "key"), ("GETVERSION", "key")]) == [None, None]
+
+
+@pytest.mark.parametrize("at_the_last_moment", [False, True])
+def test_a_deletion_by_pattern_keeps_exactly_the_absent_keys_that_it_covered_deleted(at_the_last_moment: bool) -> None:
+    def erase() -> None:
+        for flags in (["--prefix={a}"], ["--prefix=wide:"], ["--match=*:e17"], ["--match=half*", "--slots=0-8191"],
+                      ["--prefix={b}", "--dry-run"]):
+            assert ": 0." in cluster.run("delete", *flags).stdout
+
+    erased, others = ["{a}1", "wide:1", "wide:2", "x:e17", "half{b}"], ["{b}1", "wider", "x:e18", "half{a}"]
+    with new_cluster() as cluster:
+        cluster.run("archive", "start", "--to=history")
+        set_all(cluster, erased + others, "old")
+        to = next_second()
+        assert ": 9." in cluster.run("delete", "--match=*").stdout
+        command = ["rollback", "--from=history", f"--to={to}", f"--until={next_second()}", "--match=*"]
+        with relay(cluster, at_first({b"SET" if at_the_last_moment else b"INFO": erase})) as connect:
+            assert tercet(*command, connect).stdout == counts(len(others), len(erased))
+        assert values(cluster, erased + others) == [None] * len(erased) + [b"old"] * len(others)
+
+
+def test_many_later_ranges_over_many_keys_do_not_hold_it_up() -> None:
+    queue = [f"{{q}}{number:05}" for number in range(40_000)]
+    with new_cluster(shards=256) as cluster:  # So that each shard has little room for ranges.
+        cluster.run("archive", "start", "--to=history")
+        set_all(cluster, queue, "old")
+        to = next_second()
+        send(cluster, [("DELPREFIX", "{q}")])
+        until = next_second()
+        send(cluster, [("DELRANGE", "{q}", queue[30_000 - number]) for number in range(5000)])
+        send(cluster, [("DELPREFIX", key) for key in queue[30_000::2]])
+        done = cluster.run("rollback", "--from=history", f"--to={to}", f"--until={until}", "--match={q}*")
+        assert done.stdout == counts(5000, 35_000)
+        assert values(cluster, queue) == [None] * 30_000 + [None, b"old"] * 5000
 
 
 @pytest.mark.parametrize("moment", [b"UNWRITTEN", b"GET", b"IFEQ"])
@@ -414,7 +465,8 @@ def test_it_refuses_an_archive_that_may_lack_later_writes() -> None:
 def test_it_obeys_users_and_tls() -> None:
     reads = "+info +get +getversion +pexpiretime"
     writes = "+multi +exec +set +delifeq"
-    users = {"admin": "allkeys +@all", "undoer": f"~a:* {reads} {writes}", "reader": f"%R~a:* {reads}"}
+    users = {"admin": "allkeys +@all", "undoer": f"~a:* {reads} {writes}", "reader": f"%R~a:* {reads}",
+             "unguarded": f"~a:* {reads} {writes} -multi"}
     Path("users").write_text("".join(f"user {name} on >secret-of-the-test {rules}\n" for name, rules in users.items()))
     Path("password").write_text("secret-of-the-test")
     with new_cluster(tls=True, **{"users-file": Path("users").absolute()}) as cluster:
@@ -427,6 +479,7 @@ def test_it_obeys_users_and_tls() -> None:
         assert "NOAUTH" in refusal(*command, "--match=a:*", tls)
         assert "NOPERM" in refusal(*command, "--match=b:*", tls, login, "--user=undoer")
         assert "NOPERM" in refusal(*command, "--match=a:*", tls, login, "--user=reader")
+        assert "NOPERM" in refusal(*command, "--match=a:*", tls, login, "--user=unguarded")
         assert "put back: 2" in tercet(*command, "--match=a:*", tls, login, "--user=reader", "--dry-run").stdout
         assert tercet(*command, "--match=a:*", tls, login, "--user=undoer").stdout == counts(2, 0)
         assert values(cluster, ["a:1", "a:2", "b:1"], **admin) == [b"old", None, b"bad"]

@@ -4,9 +4,11 @@ import json
 import os
 import re
 import shlex
+import signal
 import socket
 import subprocess
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -91,6 +93,17 @@ def test_a_bad_row_stops_the_import_at_its_line(cluster, client):
     assert client.delete("stop0") and not client.exists("stop2")
     load(cluster, rows, "--from-line", 2)
     assert [client.get(row["key"]) for row in rows] == [None, b"v", b"v"]
+
+
+@pytest.mark.parametrize("bad, passable", [('"5 inch', False), ('"5" inch', True), ("5,inch", True)])
+def test_every_bad_row_gets_advice_and_from_line_passes_it_if_its_end_is_known(cluster, client, bad, passable):
+    rows = ["key,value", "pipe1,day", f"pipe2,{bad}", "pipe3,day"]
+    assert load(cluster, rows, check=False).stderr.endswith("add --from-line 3\n")
+    client.set("pipe1", "night")
+    assert "has not finished" in load(cluster, rows, check=False).stderr
+    assert (load(cluster, rows, "--from-line=4", check=False).returncode == 0) == passable
+    load(cluster, [*rows[:2], "pipe2,5 inch", rows[3]], "--from-line=3")
+    assert [client.get(f"pipe{number}") for number in (1, 2, 3)] == [b"night", b"5 inch", b"day"]
 
 
 def test_the_last_row_of_each_key_wins_though_an_owner_is_killed(cluster, client):
@@ -255,6 +268,41 @@ def test_an_import_undoes_no_write_that_followed_an_uncertain_row(tmp_path, doub
     without, again = (advice.split() for advice in re.findall(r"add (--from-line [^.]*)", errors))
     assert run({}, *without)[:2] == ([*"ac"], 0)
     assert run({}, *again)[:2] == ([*"acc"], 0)
+
+
+@pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGTERM])
+@pytest.mark.parametrize("rows, first_line, signalled_at", [(100, 1, 50), (100, 10, 50), (60_000, 1, 25_000)])
+def test_a_second_run_of_a_killed_import_loads_no_row_again_unasked(tmp_path, how, rows, first_line, signalled_at):
+    def run(*flags, signal_at=None):
+        sent = []
+        with subprocess.Popen([*command, *flags], stderr=subprocess.PIPE, text=True) as running:
+            with server.accept()[0] as connection, connection.makefile() as requests, suppress(OSError, ValueError):
+                for header in requests:
+                    words = [requests.readline().strip() for _ in range(2 * int(header[1:]))][1::2]
+                    if words[0] == "IMPORT" and words[-1] == "v":
+                        sent.append(int(words[1]))
+                        if sent[-1] == signal_at:
+                            running.send_signal(how)
+                    connection.sendall(b":1\r\n")
+            return sent, running.stderr.read(), running.wait()
+
+    lines = range(2, rows + 2)
+    (tmp_path / "rows.csv").write_text("key,value\n" + "".join(f"{line},v\n" for line in lines))
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        server.settimeout(30)
+        command = [TERCET, "import", f"--connect=127.0.0.1:{server.getsockname()[1]}", tmp_path / "rows.csv"]
+        loaded, _, status = run(f"--from-line={first_line}", signal_at=signalled_at)
+        if status != 0:  # A small file has been read whole before a polite signal comes.
+            sent, errors, status = run(f"--from-line={first_line}")
+            assert (sent, status) == ([], 1) and "has not finished" in errors
+            choices = [advice.split() for advice in re.findall(r"add (--from-line [^.]*)", errors)]
+            sent, _, status = run(*choices[0])
+            assert status == 0 and not set(sent) & set(loaded)
+            if how == signal.SIGKILL:
+                assert len(loaded + sent) > rows - 18_000 and set(run(*choices[1])[0] + loaded) >= set(lines[10:])
+            loaded += sent
+        assert how == signal.SIGKILL or loaded == [line for line in lines if line >= first_line]
+    assert os.listdir(tmp_path) == ["rows.csv"]
 
 
 BEHIND_A_FENCE = "so it was not sent; an earlier command of this connection and slot was refused"

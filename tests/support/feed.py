@@ -2,7 +2,8 @@
 
 import socket
 import subprocess
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
+from http.client import HTTPConnection
 
 from support.cluster import TERCET, reserve_ports, wait_until
 
@@ -22,6 +23,14 @@ def feed(*flags):
             yield port
         finally:
             process.terminate()
+
+
+def page_of(port, path):
+    """Its code and its text."""
+    with closing(HTTPConnection("127.0.0.1", port, timeout=30)) as connection:
+        connection.request("GET", f"/{path}")
+        response = connection.getresponse()
+        return response.status, response.read().decode()
 
 
 def changes(client, last):

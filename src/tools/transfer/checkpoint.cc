@@ -72,7 +72,8 @@ Result<> CheckpointFile::CheckGoesOn(const Start& start) const {
   uint64_t number = 0;
   Checkpoint saved;
   std::istringstream fields(text);
-  fields >> fingerprint >> kernel >> number >> std::quoted(saved.without_doubts.done) >> std::quoted(saved.with_doubts.done);
+  fields >> fingerprint >> kernel >> number >> std::quoted(saved.without_doubts.done) >>
+      std::quoted(saved.with_doubts.done);
   if (!fields || !line.starts_with(ChecksumOf(text))) return refuse("How far it came is not known");
   saved.without_doubts.line = saved.with_doubts.line = number;
   if (fingerprint != fingerprint_ || start == saved.without_doubts || start == saved.with_doubts || start.line > number)
@@ -89,8 +90,9 @@ Result<> CheckpointFile::CheckGoesOn(const Start& start) const {
 
 void CheckpointFile::Save(const Checkpoint& checkpoint, bool final) {
   if (!file_) return;
-  const std::string text = fmt::format(R"( {} {} {} "{}" "{}")", fingerprint_, final ? 0 : kernel_, checkpoint.with_doubts.line,
-                                       checkpoint.without_doubts.done, checkpoint.with_doubts.done);
+  const std::string text =
+      fmt::format(R"( {} {} {} "{}" "{}")", fingerprint_, final ? 0 : kernel_, checkpoint.with_doubts.line,
+                  checkpoint.without_doubts.done, checkpoint.with_doubts.done);
   const std::string line = ChecksumOf(text) + text + "\n";
   const bool syncs = !std::exchange(synced_, true) || final;
   if (pwrite(file_.get(), line.data(), line.size(), 0) == std::ssize(line) && (!syncs || fsync(file_.get()) == 0))

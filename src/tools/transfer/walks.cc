@@ -75,7 +75,8 @@ Result<> AnnounceDeletion(Client& cluster, std::string_view pattern, Slots slots
   if (done) return done;
   // A process of release 0.6.0 lacks the command, and a user may have the right to each key but not to their range.
   const std::string& why = done.error().message;
-  if (!ErrorHasClause(why, "answered: ERR unknown command") && !ErrorHasClause(why, "must cover every key")) return done;
+  if (!ErrorHasClause(why, "answered: ERR unknown command") && !ErrorHasClause(why, "must cover every key"))
+    return done;
   notice(fmt::format("warning: a rollback may bring back keys that are absent now, since {}", why));
   return {};
 }
