@@ -97,13 +97,13 @@ def test_a_bad_row_stops_the_import_at_its_line(cluster, client):
 
 @pytest.mark.parametrize("bad, passable", [('"5 inch', False), ('"5" inch', True), ("5,inch", True)])
 def test_every_bad_row_gets_advice_and_from_line_passes_it_if_its_end_is_known(cluster, client, bad, passable):
-    rows = ["key,value", "pipe1,day", f"pipe2,{bad}", "pipe3,day"]
+    rows = ["key,value", "inch1,day", f"inch2,{bad}", "inch3,day"]
     assert load(cluster, rows, check=False).stderr.endswith("add --from-line 3\n")
-    client.set("pipe1", "night")
+    client.set("inch1", "night")
     assert "has not finished" in load(cluster, rows, check=False).stderr
     assert (load(cluster, rows, "--from-line=4", check=False).returncode == 0) == passable
-    load(cluster, [*rows[:2], "pipe2,5 inch", rows[3]], "--from-line=3")
-    assert [client.get(f"pipe{number}") for number in (1, 2, 3)] == [b"night", b"5 inch", b"day"]
+    load(cluster, [*rows[:2], "inch2,5 inch", rows[3]], "--from-line=3")
+    assert [client.get(f"inch{number}") for number in (1, 2, 3)] == [b"night", b"5 inch", b"day"]
 
 
 def test_the_last_row_of_each_key_wins_though_an_owner_is_killed(cluster, client):
