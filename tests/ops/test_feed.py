@@ -194,7 +194,7 @@ def test_a_bad_users_file_or_a_lost_repository_fails_the_probes_and_no_removed_u
             Path("users").write_text(stayer)
             await_trouble("ok\n")
             wait_until(lambda: changes(reader("stayer"), last) == {"key": {"value": "later"}})
-            with pytest.raises(redis.AuthenticationError):
+            with pytest.raises(redis.RedisError, match="invalid username"):
                 reader("leaver").ping()
 
             cluster.run("archive", "stop")

@@ -263,7 +263,7 @@ def test_a_version_that_was_forgotten_before_the_mistake_does_not_come_back() ->
         send(cluster, [("DELIFNEWER", "key", 5)])
         wait_until(lambda: send(cluster, [("GETVERSION", "key")]) == [None])
         command = make_mistake(cluster, ["key"])
-        cluster.run("config", "set", "keep_versions_for", "1h")
+        cluster.run("config", "set", "keep_versions_for=1h")
         assert cluster.run(*command, "--match=key").stdout == counts(1, 0)
         assert send(cluster, [("GET", "key"), ("GETVERSION", "key")]) == [None, None]
 
@@ -289,12 +289,13 @@ def test_a_deletion_by_pattern_keeps_exactly_the_absent_keys_that_it_covered_del
 
 def test_many_later_ranges_over_many_keys_do_not_hold_it_up() -> None:
     queue = [f"{{q}}{number:05}" for number in range(40_000)]
-    with new_cluster(shards=256) as cluster:  # So that each shard has little room for ranges.
+    with new_cluster(shards=64) as cluster:  # So that each shard has little room for ranges.
         cluster.run("archive", "start", "--to=history")
         set_all(cluster, queue, "old")
         to = next_second()
         send(cluster, [("DELPREFIX", "{q}")])
         until = next_second()
+        settle(cluster)
         send(cluster, [("DELRANGE", "{q}", queue[30_000 - number]) for number in range(5000)])
         send(cluster, [("DELPREFIX", key) for key in queue[30_000::2]])
         done = cluster.run("rollback", "--from=history", f"--to={to}", f"--until={until}", "--match={q}*")

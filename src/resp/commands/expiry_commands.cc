@@ -63,6 +63,8 @@ void Expire(const Call& call, Reply& reply) {
     return RefuseInDoubt(reply);
   const bool applies = cell.live && options.Allow(static_cast<int64_t>(cell.expires_at), *deadline);
   if (applies) cell.Expire(options.expiry, call.now);
+  // It wants the key gone by then, as an absent one is. XX and GT ask for a deadline that it has.
+  if (!cell.live && !options.xx && !options.gt) cell.no_op = true;
   reply.Integer(applies ? 1 : 0);
 }
 
@@ -119,7 +121,8 @@ void GetEx(const Call& call, Reply& reply) {
   const Parse<Expiry> expiry = ParsePositiveExpiry(call.args[0], *form, call.args.back());
   if (!expiry->Deadline(call.now)) return reply.Error(InvalidExpiry(call.args[0]));
   cell.Get(reply);
-  if (cell.live) cell.Expire(*expiry, call.now);
+  if (cell.live) return cell.Expire(*expiry, call.now);
+  cell.no_op = true;
 }
 
 // clang-format off
