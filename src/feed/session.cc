@@ -142,6 +142,9 @@ void Session::OnReadError(const Error& error) {
 
 void Session::Poll() {
   unsent_.Set(context_.reply_bytes, stream_->queued_bytes());
+  // The kernel takes megabytes at a time, so the queue alone can stand still for long under a steady reader.
+  const size_t undelivered = unsent_.bytes() == 0 ? 0 : stream_->undelivered_bytes();
+  if (std::exchange(undelivered_bytes_, undelivered) != undelivered) progress_at_ = runtime_.Now();
   if (client_.permit) trusted_at_ = runtime_.Now();
   if (!wait_) return;
   if (wait_->stage == Wait::Stage::kResting) return AskForTurn();
@@ -168,7 +171,7 @@ bool Session::finished() const {
 void Session::Send(resp::Reply reply) {
   std::move(reply).WriteTo(*stream_);
   unsent_.Set(context_.reply_bytes, stream_->queued_bytes());
-  sent_at_ = runtime_.Now();
+  progress_at_ = runtime_.Now();
   if (!std::exchange(wait_, std::nullopt)) return;
   turn_life_.Reset();
   if (unread_bytes_ != 0) runtime_.After(1ms, life_.Bind([this] { Resume(); }));

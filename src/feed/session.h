@@ -30,8 +30,8 @@ class Session final : StreamHandler {
   bool finished() const;
   // Whether its last turn ended before the archive did.
   bool behind() const { return behind_; }
-  // For how long the client has left a reply untaken.
-  Duration stalled_for() const { return unsent_.bytes() == 0 ? Duration() : runtime_.Now() - sent_at_; }
+  // For how long the client has taken no byte of a reply that waits.
+  Duration stalled_for() const { return unsent_.bytes() == 0 ? Duration() : runtime_.Now() - progress_at_; }
 
  private:
   // An XREAD that has not been answered.
@@ -71,7 +71,8 @@ class Session final : StreamHandler {
   std::optional<Wait> wait_;
   bool behind_ = false;
   resp::Charge unsent_;
-  Instant sent_at_;
+  size_t undelivered_bytes_ = 0;  // At the last poll.
+  Instant progress_at_;
   Instant trusted_at_;  // When it was last seen to be logged in, or else was opened.
   Lifetime turn_life_;
   Lifetime life_;

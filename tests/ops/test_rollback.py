@@ -168,6 +168,10 @@ CASES: dict[str, tuple[Any, ...]] = {
     "unlinked again": ([OLD_5], [DEL], [("UNLINK",)], "left", None, -2, b"5"),
     "taken again": ([OLD], [DEL], [("GETDEL",)], "left", None, -2, None),
     "expired again": ([OLD], [DEL], [(*BAD, "PXAT", 1)], "left", None, -2, None),
+    "expired by a span": ([OLD], [DEL], [("EXPIRE", 0)], "left", None, -2, None),
+    "expired by a time": ([OLD], [DEL], [("PEXPIREAT", SOON, "NX")], "left", None, -2, None),
+    "taken and expired": ([OLD], [DEL], [("GETEX", "PXAT", 1)], "left", None, -2, None),
+    "not expired": ([OLD], [DEL], [("EXPIRE", 0, "XX"), ("GETEX",)], "back", b"old", -1, None),
     "deleted twice by mistake": ([OLD], [DEL, DEL], [], "back", b"old", -1, None),
     "not deleted again": ([OLD], [DEL], [("DELIFEQ", "old"), ("PERSIST",)], "back", b"old", -1, None),
     "persisted again": ([(*OLD, "PXAT", LATER)], [("PERSIST",)], [("PERSIST",)], "left", b"old", -1, None),
@@ -461,6 +465,24 @@ def test_it_refuses_an_archive_that_may_lack_later_writes() -> None:
         cluster.run("archive", "start", "--to=history")
         assert "has a hole" in refusal(*command)
         assert values(cluster, ["key"]) == [b"bad"]
+
+
+def test_it_refuses_a_period_from_when_the_cluster_was_a_standby() -> None:
+    with new_cluster("source", shards=2) as source, new_cluster(shards=2) as cluster:
+        source.run("archive", "start", "--to=theirs")
+        set_all(source, ["key"], "old")
+        with subprocess.Popen([TERCET, "restore", "--dir=cluster", "--from=theirs", "--follow"]) as follower:
+            try:
+                wait_until(lambda: "2 following" in cluster.run("status", check=False).stdout)
+                cluster.run("archive", "start", "--to=history")
+                command = make_mistake(source, ["key"])
+                source.run("demote")
+                cluster.run("promote")
+            finally:
+                follower.terminate()
+        assert "has been a standby" in refusal(*command, "--match=key", "--dir=cluster")
+        set_all(cluster, ["key"], "good")
+        assert cluster.run(*make_mistake(cluster, ["key"]), "--match=key").stdout == counts(1, 0)
 
 
 def test_it_obeys_users_and_tls() -> None:

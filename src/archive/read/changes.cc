@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "archive/history.h"
 #include "archive/read/base_search.h"
 #include "base/calendar.h"
 #include "log/wal/second.h"
@@ -37,6 +38,8 @@ Result<> AddLaterChains(const Catalog& catalog, const BaseInfo& base, std::set<u
   }
   return {};
 }
+
+bool TakesSource(const Manifest& manifest) { return manifest.restoration.standby() || manifest.restoration.filling(); }
 
 // The places [first, end) of each shard's changes.
 std::vector<std::pair<size_t, size_t>> SplitByShard(std::span<const Change> changes) {
@@ -76,7 +79,18 @@ Result<std::unique_ptr<Changes>> Changes::Open(const Repository& place, const Ca
         shard, Shard{base, catalog.BaseFor(shard, until).chain.timed_after, empty, empty, {empty, bytes}});
     changes->walk_.Add(base);
   }
-  return changes;
+  return changes->ReadManifests().map([&changes] { return std::move(changes); });
+}
+
+Result<> Changes::ReadManifests() {
+  std::vector<Shard*> shards;
+  for (Shard& shard : std::views::values(shards_)) shards.push_back(&shard);
+  return place_.ForEach(shards.size(), [&](size_t i) {
+    return place_.ReadBase(shards[i]->base.Path()).map([&](const Base& base) {
+      shards[i]->time = base.manifest.logged();
+      shards[i]->takes_source = TakesSource(base.manifest);
+    });
+  });
 }
 
 Result<> Changes::ReadPeriod(const std::function<void(std::string_view)>& on_write,
@@ -110,6 +124,13 @@ Result<> Changes::Apply(const Record& record, std::string_view batch) {
       return Fail(Code::kInvalid, "--until is before `tercet upgrade`, so the log does not show every later write");
     }
     if (*second != kUnknownSecond) on_second_(*second);
+  }
+  if (const std::optional<Manifest> manifest = ManifestIn(record)) shard.takes_source = TakesSource(*manifest);
+  if (shard.takes_source && shard.stage != Stage::kBefore) {
+    return Fail(Code::kInvalid,
+                "the cluster has been a standby since --to, so its log does not show when each key was written. Give a "
+                "--to after `tercet promote`, or export the keys from the other site's archive with --at, and import "
+                "those that you choose");
   }
   if (record.kind() == RecordKind::kWrites) shard.last_writes = record.index();
   const std::string_view whole = batch;
@@ -185,7 +206,6 @@ Result<std::vector<Changes::Origin>> Changes::FindBefore(std::span<Change> chang
     }
     if (older.empty()) return {};
     auto states = place_.ReadBase(shard.base.Path()).and_then([&](const Base& base) {
-      shard.time.RaiseTo(base.manifest.logged());
       return SearchBase(place_, base, older, std::max<size_t>(place_.width() / stretches.size(), 1));
     });
     if (!states) return Fail(states.error());

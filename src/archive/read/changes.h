@@ -24,7 +24,9 @@ struct Change {
 // scratch files.
 class Changes {
  public:
-  // Fails unless the log has no hole from `from` to its end. Requires: the catalog has both points, in one era.
+  // Fails unless the log has no hole from `from` to its end. Reading it fails if the cluster has been a standby since:
+  // that logs no no-ops, and its source's writes at the seconds when they arrived.
+  // Requires: the catalog has both points, in one era.
   static Result<std::unique_ptr<Changes>> Open(const Repository& place, const Catalog& catalog, RestorePoint from,
                                                RestorePoint until, const Selection& selection,
                                                const std::shared_ptr<FileStore>& scratch);
@@ -55,6 +57,7 @@ class Changes {
     LaterWrites after;
     ShardTime time;  // As far as the log has been read.
     Stage stage = Stage::kBefore;
+    bool takes_source = false;  // By its last manifest, its writes are those of another site.
     bool changed = false;
     LogIndex last_writes = 0;
   };
@@ -67,6 +70,7 @@ class Changes {
   Changes(const Repository& place, UnixMs from, UnixMs until, LogWalk walk)
       : place_(place), from_(from), until_(until), walk_(std::move(walk)) {}
 
+  Result<> ReadManifests();
   Result<> Advance(UnixMs goal = UINT64_MAX);
   Result<> Apply(const Record& record, std::string_view batch);
   void Forget(const std::function<bool(const Shard&)>& is_done);
