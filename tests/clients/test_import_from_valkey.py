@@ -176,7 +176,8 @@ def test_a_server_that_is_loading_is_refused_and_one_node_of_a_cluster_is_named(
 ])
 def test_a_server_that_is_short_of_memory_loses_no_key(port, tmp_path, policy, size, free, imports):
     keys = [f"key{number}" for number in range(30_000_000 // size)]
-    with Cluster(tmp_path / "cluster", shards=4, gateway=1) as cluster, redis.Redis(port=port, password=PASSWORD) as source:
+    with (Cluster(tmp_path / "cluster", shards=4, gateway=1) as cluster,
+          redis.Redis(port=port, password=PASSWORD) as source):
         for key in keys:
             source.set(key, bytes(size), ex=1000)
         source.config_set("maxmemory-policy", policy)
@@ -193,7 +194,8 @@ def test_a_server_that_is_short_of_memory_loses_no_key(port, tmp_path, policy, s
 
 
 def test_evictions_that_others_cause_fail_the_import(port, tmp_path):
-    with Cluster(tmp_path / "cluster", shards=4, gateway=1) as cluster, redis.Redis(port=port, password=PASSWORD) as source:
+    with (Cluster(tmp_path / "cluster", shards=4, gateway=1) as cluster,
+          redis.Redis(port=port, password=PASSWORD) as source):
         def evict(words):
             if words[0] == b"SCAN":
                 source.config_set("maxmemory-policy", "allkeys-lru", "maxmemory", 1)
@@ -215,7 +217,8 @@ def test_it_is_right_or_fails_whichever_reply_of_the_server_goes_wrong(port, tmp
             assert client.ttl("{k}plain") == -1 and client.ttl("{k}brief") > 500
             return True
 
-    with Cluster(tmp_path / "cluster", shards=4, gateway=1) as cluster, redis.Redis(port=port, password=PASSWORD) as source:
+    with (Cluster(tmp_path / "cluster", shards=4, gateway=1) as cluster,
+          redis.Redis(port=port, password=PASSWORD) as source):
         client = redis.Redis(cluster.host, cluster.port)
         source.pipeline().set("{k}plain", 1).set("{k}brief", 2, ex=1000).hset("other", "a", 1).execute()
         assert sweep(port, fault, attempt) > 15

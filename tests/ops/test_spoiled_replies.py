@@ -43,7 +43,8 @@ def test_export(cluster, tmp_path, fault):
         done = run(port, "export", "--prefix=e", "--out", tmp_path / "out")
         assert (tmp_path / "out").exists() == (done.returncode == 0)
         if done.returncode == 0:
-            assert read(tmp_path / "out") == {key: {"value": "v", "version": "7", "expires_at_ms": LATER} for key in keys}
+            row = {"value": "v", "version": "7", "expires_at_ms": LATER}
+            assert read(tmp_path / "out") == dict.fromkeys(keys, row)
             (tmp_path / "out").unlink()
             return True
 
