@@ -131,7 +131,7 @@ std::string Importer::NameDoubts() const {
 }
 
 Result<> Importer::LoadRedis(Client& redis, RedisWatch& watch) {
-  const Result<> read = ReadRedis(
+  Result<> read = ReadRedis(
       redis, watch, slots_, [this](const Row& row) { return Add(row, 0); }, notice_);
   return writes_.WithDoubts(writes_.Finish()).and_then([&] { return read; });
 }

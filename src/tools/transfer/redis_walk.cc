@@ -90,7 +90,7 @@ class RedisWalk {
     for (Key& key : keys) {
       if (key.done) continue;
       const uint64_t bytes = key.size + 2 * key.name.size() + kBytesBesideKey;
-      const Result<> room = watch_.CheckRoomFor(key.size);
+      Result<> room = watch_.CheckRoomFor(key.size);
       if (!room || unread + bytes > watch_.window_bytes()) {
         if (Result<> read = redis_.Await().and_then([&room] { return room; }); !read) return read;
         unread = 0;
