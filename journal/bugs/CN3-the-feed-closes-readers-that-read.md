@@ -12,4 +12,4 @@ Area: archive. Kind: bug. State: fixed.
 
 **What it costs.** Readers that take large values very slowly hold the room for that long, and the others wait.
 
-**Test.** `test_readers_that_are_slow_but_steady_stay_though_their_replies_fill_the_room`.
+**Test.** `ChangeFeed.ReadersBehindASlowLinkStayThoughTheirRepliesFillTheRoom`.

@@ -2,15 +2,12 @@
 
 import itertools
 import os
-import select
 import signal
-import socket
 import sqlite3
 import subprocess
 import sys
 import threading
-import time
-from contextlib import ExitStack, closing, contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 import pytest
@@ -205,24 +202,3 @@ def test_a_bad_users_file_or_a_lost_repository_fails_the_probes_and_no_removed_u
             await_trouble("can't read the archive")
             Path("unmounted").rename("history")
             await_trouble("ok\n")
-
-
-def test_readers_that_are_slow_but_steady_stay_though_their_replies_fill_the_room():
-    size = 15 * 2**20
-    with Cluster(Path("cluster").absolute(), shards=2, gateway=1) as cluster, ExitStack() as stack:
-        cluster.run("archive", "start", "--to=history")
-        port = stack.enter_context(feed("--from=history"))
-        client = redis.Redis("127.0.0.1", port, decode_responses=True)
-        last = wait_until(lambda: client.xread({"changes": "$"}, block=30_000))[0][1][-1][0]
-        redis.Redis(cluster.host, cluster.port).set("key", "x" * size)
-        while (entry := client.xread({"changes": last}, count=1, block=30_000)[0][1][0])[1]["op"] != "set":
-            last = entry[0]
-        taken = {stack.enter_context(socket.create_connection(("127.0.0.1", port))): 0 for _ in range(16)}
-        for reader in taken:
-            reader.sendall(f"XREAD COUNT 1 STREAMS changes {last}\r\n".encode())
-        while slow := [reader for reader, count in taken.items() if count < size]:
-            for reader in select.select(slow, [], [], 30)[0]:
-                piece = reader.recv(2**17)
-                assert piece, "the feed has closed a reader"
-                taken[reader] += len(piece)
-            time.sleep(0.04)

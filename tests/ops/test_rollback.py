@@ -302,7 +302,8 @@ def test_many_later_ranges_over_many_keys_do_not_hold_it_up() -> None:
         settle(cluster)
         send(cluster, [("DELRANGE", "{q}", queue[30_000 - number]) for number in range(5000)])
         send(cluster, [("DELPREFIX", key) for key in queue[30_000::2]])
-        done = cluster.run("rollback", "--from=history", f"--to={to}", f"--until={until}", "--match={q}*")
+        done = cluster.run("rollback", "--from=history", f"--to={to}", f"--until={until}", "--match={q}*",
+                           launcher=["prlimit", "--cpu=15"])  # A pass over the keys for each range takes a minute.
         assert done.stdout == counts(5000, 35_000)
         assert values(cluster, queue) == [None] * 30_000 + [None, b"old"] * 5000
 

@@ -428,6 +428,19 @@ TEST_F(ChangeFeed, ReadersThatStallHoldBoundedMemoryAndStopNoOther) {
   EXPECT_LT(figure("connected_clients"), 100);
 }
 
+TEST_F(ChangeFeed, ReadersBehindASlowLinkStayThoughTheirRepliesFillTheRoom) {
+  constexpr size_t kValueBytes = 8 * kMiB;
+  Begin({.reply_bytes = kMiB});
+  const UnixMs time = archive.AwaitPresent().value();
+  Put("large", std::string(kValueBytes, 'x'));
+  ASSERT_TRUE(archive.AwaitPresent());
+  world.RunFor(3s);
+  world.LimitUplink(feed->host(), kMiB);
+  std::list<PlainClient> readers;
+  for (int i = 0; i < 3; ++i) readers.emplace_back(cluster, gateway.runtime(), feed->address()).Send(ReadFrom(time));
+  for (PlainClient& reader : readers) EXPECT_GT(reader.Next().size(), kValueBytes);
+}
+
 TEST_F(ChangeFeed, AUserSeesOnlyKeysThatItMayReadAndNothingOnceItIsRemoved) {
   const auto users = std::make_shared<std::string>(
       "user billing on >b %R~bill:* %W~other:* +@read\nuser ingest on >i ~* +@all -xread\n");
