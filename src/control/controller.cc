@@ -53,7 +53,8 @@ class Service : public Controller {
                    .deposed = [this] { Retire(); },
                    .audience = [this] { return Audience(); },
                    .deserted = [this](uint64_t term) { return reachability_poll_.Deserted(term); },
-                   .eligible = [this] { return memory_.verdict(); }}),
+                   .eligible = [this] { return memory_.verdict(); },
+                   .stalled_for = [this] { return watch_.builds().size() > 1 ? StalledFor() : Duration(); }}),
         handover_(runtime, peers_, watch_, options_, leader_, election_) {
     // The cluster id is left unset, so that a node of another cluster gets far enough to be told so.
     peers_.SetDirectory([this](NodeId node) { return leader_ ? leader_->AddressOf(node) : std::nullopt; });
@@ -68,8 +69,9 @@ class Service : public Controller {
       watch_.NoteControllers(check_in.controllers);
       memory_.HearNode(check_in.cluster_id, check_in.settings);
       if (check_in.leaderless || check_in.lost_leader) Plead(check_in.node, ReachabilityPoll::Plea::kUnanswered);
-      if (leader_) return leader_->OnCheckIn(check_in, std::move(respond));
-      respond(CheckInReply{.redirect = Elsewhere()});
+      if (!leader_) return respond(CheckInReply{.redirect = Elsewhere()});
+      leader_->OnCheckIn(check_in, std::move(respond));
+      JudgeOwnKeyring();
     });
     peers_.On<OutOfReach>([this](const Process&, const OutOfReach& message) {
       for (const NodeInfo& node : message.nodes) Plead(node, ReachabilityPoll::Plea::kUndialled);
@@ -118,6 +120,15 @@ class Service : public Controller {
     peers_.SetAdmins(keyring_.admins(), Peers::Desk::kController);
     memory_.set_secret(options_.secret);
     if (leader_) leader_->SignCluster();
+  }
+
+  // Only a leader knows the others' files.
+  void JudgeOwnKeyring() {
+    const auth::KeyringState own = keyring_.state();
+    auth::KeyringVerdict verdict{.vetted = own.vetted};
+    if (leader_) verdict = leader_->key_vetting().Judge(own, own.vetted, /*serves_clients=*/false);
+    keyring_.Heed(verdict);
+    peers_.SetClustersAdmins(std::move(verdict.admins));
   }
 
   // etcd and this folder may both be from before the metrics were closed, so a node must have had its say.
@@ -241,6 +252,7 @@ class Service : public Controller {
     guard_.EndTerm();
     if (leader_ && leader_->acting()) inherited_epochs_.Leave(leader_->OwnEpochs(), election_.renewed_at());
     leader_.reset();
+    JudgeOwnKeyring();
     metadata_store_.reset();
     for (auto& answer : std::exchange(await_status_, {})) answer(NoStatus());
   }
@@ -255,6 +267,8 @@ class Service : public Controller {
   void Plead(const NodeInfo& node, ReachabilityPoll::Plea plea) {
     if (!elected_) reachability_poll_.Plead(node, plea);
   }
+
+  Duration StalledFor() const { return metadata_store_ ? metadata_store_->stalled_for() : Duration(); }
 
   size_t Audience() const {
     if (!elected_) return reachability_poll_.reached();
@@ -290,7 +304,9 @@ class Service : public Controller {
   }
 
   HttpResponse Health() {
-    const std::string problems = leader_ ? leader_->status().Get(Format::kHealth) : RenderHealth(ListTroubles(watch_));
+    std::string problems = leader_ ? leader_->status().Get(Format::kHealth) : RenderHealth(ListTroubles(watch_));
+    if (StalledFor() > Election::kLongestStall)
+      problems += "Nothing can fail over, since etcd stores none of this leader's writes.\n";
     if (!problems.empty()) return {.status = 503, .body = problems};
     if (leader_) return {.body = "ok: leading\n"};
     if (!election_.following()) return {.status = 503, .body = Elsewhere().why + "\n"};
