@@ -12,8 +12,7 @@ constexpr resp::Command kXinfo{.name = "xinfo"};
 constexpr size_t kMostInputBytes = 64 * kKiB;
 constexpr std::string_view kTooLong = "ERR a command to the change feed may be at most 64 KiB";
 constexpr std::string_view kNoAuth = "NOAUTH Authentication required.";
-// For how long a reader is not told that the repository fails.
-constexpr Duration kPatience = 10s;
+constexpr std::string_view kUsersUnknown = "TRYAGAIN this feed's users file can't be used; its /health says why";
 
 std::optional<resp::Denial> CheckXread(const resp::Permit& permit) {
   const auth::Privilege privilege = auth::FeedPrivilege();
@@ -121,6 +120,7 @@ void Session::TakeTurn(size_t most_bytes, Task done) {
 
 void Session::OnRead(Result<Reading> reading) {
   wait_->stage = Wait::Stage::kResting;
+  if (!context_.knows_its_users()) return SendError(kUsersUnknown);
   if (!reading) return OnReadError(reading.error());
   behind_ = reading->more;
   if (behind_) hooks_.is_behind(reading->rest);
@@ -136,16 +136,19 @@ void Session::OnRead(Result<Reading> reading) {
 
 void Session::OnReadError(const Error& error) {
   const bool may_pass = archive::MayPass(error);
-  if (may_pass && runtime_.Now() < std::min(wait_->deadline, wait_->sound_at + kPatience)) return;
+  if (may_pass && runtime_.Now() < std::min(wait_->deadline, wait_->sound_at + kRepositoryPatience)) return;
   SendError((may_pass ? "TRYAGAIN " : "ERR ") + error.message);
 }
 
 void Session::Poll() {
   unsent_.Set(context_.reply_bytes, stream_->queued_bytes());
+  // The kernel takes megabytes at a time, so the queue alone can stand still for long under a steady reader.
+  const size_t undelivered = unsent_.bytes() == 0 ? 0 : stream_->undelivered_bytes();
+  if (std::exchange(undelivered_bytes_, undelivered) != undelivered) progress_at_ = runtime_.Now();
   if (client_.permit) trusted_at_ = runtime_.Now();
   if (!wait_) return;
   if (wait_->stage == Wait::Stage::kResting) return AskForTurn();
-  if (runtime_.Now() > wait_->sound_at + kPatience) SendError("TRYAGAIN the archive's repository is slow to answer");
+  if (runtime_.Now() > wait_->sound_at + kRepositoryPatience) SendError(fmt::format("TRYAGAIN {}", kSlowRepository));
 }
 
 void Session::OnUsersChanged() {
@@ -168,7 +171,7 @@ bool Session::finished() const {
 void Session::Send(resp::Reply reply) {
   std::move(reply).WriteTo(*stream_);
   unsent_.Set(context_.reply_bytes, stream_->queued_bytes());
-  sent_at_ = runtime_.Now();
+  progress_at_ = runtime_.Now();
   if (!std::exchange(wait_, std::nullopt)) return;
   turn_life_.Reset();
   if (unread_bytes_ != 0) runtime_.After(1ms, life_.Bind([this] { Resume(); }));

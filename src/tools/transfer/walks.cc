@@ -2,7 +2,11 @@
 
 #include <fmt/core.h>
 
+#include <bitset>
+
+#include "base/glob.h"
 #include "base/text.h"
+#include "base/unsent_writes.h"
 #include "tools/transfer/progress.h"
 #include "tools/transfer/writes.h"
 
@@ -24,7 +28,7 @@ class Walk {
   // `take` gets what the page has found.
   Result<> Next(const Client::OnReply& take) {
     const auto on_page = [&](wire::Reply page) -> Result<> {
-      if (page.size() < 4) return Fail(Code::kCorrupt, fmt::format("the reply to {} is not as expected", command_));
+      if (page.size() < 4 || page[3].type != Type::kArray) return Fail(cluster_.Unexpected(command_));
       shard_ = page[1].type == Type::kNil ? std::nullopt : std::optional(page[1].number);
       key_ = page[2].text;
       return take(page.subspan(4));
@@ -42,6 +46,40 @@ class Walk {
   std::optional<int64_t> shard_ = 0;
   std::string key_;
 };
+
+// A key for each of the slots in which keys may fit the pattern.
+std::vector<std::string> KeysOfSlots(std::string_view pattern, Slots slots) {
+  if (const std::optional<std::string_view> tag = TagOf(GlobPrefix(pattern))) {
+    const std::string key = fmt::format("{{{}}}", *tag);
+    return slots.Has(key) ? std::vector{key} : std::vector<std::string>();
+  }
+  std::vector<std::string> keys;
+  std::bitset<kSlotCount> found;
+  for (uint64_t number = 0; keys.size() < slots.last - slots.first + 1U; ++number) {
+    std::string key = std::to_string(number);
+    if (!slots.Has(key) || found[SlotOf(key)]) continue;
+    found.set(SlotOf(key));
+    keys.push_back(std::move(key));
+  }
+  return keys;
+}
+
+// The walk finds no key that is absent, though a rollback could bring it back. So the log gets the pattern itself. That
+// comes first: a key is then either put back before the walk begins, or not at all.
+Result<> AnnounceDeletion(Client& cluster, std::string_view pattern, Slots slots, const Notice& notice) {
+  Writes writes(cluster);
+  Result<> done;
+  for (const std::string& key : KeysOfSlots(pattern, slots))
+    done = done.and_then([&] { return writes.Add(key, Encoded({"WILLDEL", key, pattern})); });
+  done = done.and_then([&] { return writes.Finish(); });
+  if (done) return done;
+  // A process of release 0.6.0 lacks the command, and a user may have the right to each key but not to their range.
+  const std::string& why = done.error().message;
+  if (!ErrorHasClause(why, "answered: ERR unknown command") && !ErrorHasClause(why, "must cover every key"))
+    return done;
+  notice(fmt::format("warning: a rollback may bring back keys that are absent now, since {}", why));
+  return {};
+}
 
 }  // namespace
 
@@ -73,9 +111,9 @@ Result<std::optional<std::string>> RefusalOfWrites(Client& cluster, std::string_
 
 Result<> DeleteKeys(Client& cluster, std::string_view pattern, Slots slots, bool dry_run, uint64_t& keys,
                     const Notice& notice) {
+  Result<> done = dry_run ? Result<>() : AnnounceDeletion(cluster, pattern, slots, notice);
   Writes writes(cluster);
   Progress progress;
-  Result<> done;
   for (Walk walk(cluster, "SCANFROM", pattern, slots); done && !walk.ended();) {
     std::vector<std::string> found;
     done = walk.Next([&](wire::Reply page) {
@@ -86,7 +124,7 @@ Result<> DeleteKeys(Client& cluster, std::string_view pattern, Slots slots, bool
       keys += found.size();
     } else {
       for (const std::string& key : found) done = done.and_then([&] { return writes.Add(key, Encoded({"DEL", key})); });
-      done = done.and_then([&] { return writes.Finish(); });
+      done = writes.WithDoubts(done.and_then([&] { return writes.Finish(); }));
       keys = writes.applied();
     }
     if (progress.Due()) notice(fmt::format("Keys so far: {}.", keys));
