@@ -1,6 +1,6 @@
 # Fencing only what can be repeated
 
-Area: gateway. Kind: decision. State: current.
+Area: gateway. Kind: decision. State: replaced by exact-repeats.md.
 
 **Problem.** [The sender's fence](sender-fence.md) of 0.5.0 refused a sender's writes to every slot that its connection had written in the last 5 to 10 s, whenever any reply was unread.
 A model acting as tester showed that this stopped more writes than faults did, [on a healthy cluster](bugs/PR1-PR5-the-fence-refused-innocent-writes.md).

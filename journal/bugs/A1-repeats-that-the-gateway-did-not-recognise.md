@@ -47,3 +47,7 @@ Each case has a twin in which the second write is new and must run, and in which
 | From Jedis, after a reset took the reply | Jedis reads the reply and closes, which it always does with a reset ([JL1](JL1-JL3-JL11-replies-were-taken-for-read.md)) |
 
 Only a name for each write, given by its client, tells them apart. `IFNEWER` is one.
+
+**Since 0.6.0,** a hang-up within 100 ms raises a [lenient fence](../exact-repeats.md), which stops a repeat in a
+connection's first call. That page says why `QUIT` and Jedis stay exempt. The tests are `AClientThatHangsUpAtOnce*` and
+`test_so_is_one_that_follows_a_hang_up_at_once*`.

@@ -34,3 +34,7 @@ In each case there is a twin, in which the transaction is innocent and the gatew
 **Failed attempt.** One rule covers the first two rows: a lost watch holds for every connection that opens in the ten minutes. It is one line in `Gate::Matters`, and with it the expected failure passed.
 But `AWatchThatWasCutOffIsMissedOnce*` and `AWatchThatItsClientLeftCostsLaterConnectionsNothing` failed, which are the twins. Each new connection has its first plain transaction on that slot refused, so a program that connects
 for each request can run none for ten minutes, however often it tries. If it also leaves a watch open once in ten minutes, it never can. And a library that waits eleven minutes still gets through. It was undone.
+
+**Since 0.6.0,** an orderly close raises a [lenient fence](../exact-repeats.md). It refuses transactions with no watch
+that write a watched key, and the rest of a `MULTI` that had named a key. The tests are `AnOrderlyCloseFencesOnly*` and
+`TheRestOfAMultiThatAProxyClosed*`.

@@ -55,7 +55,7 @@ Begin a new patch with a line such as `Base: 016d6a7b. Result: No gain.`, and na
 | [skimming-lz4](skimming-lz4.patch) | 40626231 | Gains 1% on values like the generator's, and nothing on text. | [The last microsecond of a write](../the-last-microsecond.md) |
 | [spaced-sends](spaced-sends.patch) | 96433e8 | Saved sends, and no latency. | [What grew with the cluster](../scaling.md) |
 | [staged-index](staged-index.patch) | 6b1fd5ff | Took more CPU. | [What the top costs on the rollout mix](../top-cost.md) |
-| [stalls-hide-no-longer-one](stalls-hide-no-longer-one.patch) | e43c8d03 | No test fails without it. | [Tests that fail now and then](../tests-that-fail-now-and-then.md) |
+| [stalls-hide-no-longer-one](stalls-hide-no-longer-one.patch) | e43c8d03 | No test failed without it. It is in since [KB7](../bugs/KB7-a-stutter-hid-a-longer-stall.md). | [Tests that fail now and then](../tests-that-fail-now-and-then.md) |
 | [texts-past-the-caches](texts-past-the-caches.patch) | ed894e9a | No gain. | [A gateway takes a pipeline in runs](../gateway-runs.md) |
 | [third-write-node](third-write-node.patch) | c670876 | Needs three write nodes, and sends each record once more. | [The log's third member](../third-member.md) |
 | [two-flushes-in-flight](two-flushes-in-flight.patch) | 4ec383a4 | No gain. | [What the steps of the new write path gained, on an idle machine](../speed-step-by-step.md); [What is left in the cost and the tail of a write](../write-costs.md) |

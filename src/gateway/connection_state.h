@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -39,6 +40,8 @@ struct ConnectionState {
   std::vector<Barred> bars;
   std::vector<Watched> watched;
   Remains remains;
+  std::optional<Trail> trail;  // None for a new connection, and from the releases up to 0.6.0.
+  bool multi_refused = false;  // The MULTI of `transaction` got an error.
 };
 
 }  // namespace tercet::gateway

@@ -7,15 +7,15 @@ namespace tercet::gateway {
 
 // Follows one connection's calls, and when it ends fences only what its library can still repeat or continue:
 //
-//  - the keys of the unfinished call's writes that may have reached a node, if the client may lack a reply of it;
-//  - its watch and its open MULTI, unless the client has closed in order with every reply read.
+//  - the unfinished call's writes that may have reached a node, if the client may lack a reply of it;
+//  - its watch and its open MULTI.
 //
-// A client that has sent QUIT, or that hangs up within 100 ms of its call's start, repeats nothing. It has cancelled
-// the call or died, since no library is assumed to time out so soon and then send again.
+// The fence is lenient if the client has closed in order with every reply read, or has itself hung up within 100 ms of
+// its call's start. A client that has sent QUIT repeats nothing.
 //
 // A pipeline may be written in pieces, each answered before the next comes, and a proxy or another machine takes
-// replies that the client has yet to read. So a call is taken to go back 5 to 10 s, unless its library's habits show
-// its start.
+// replies that the client has yet to read. So writes are forgotten only on proof that their call is over: a long rest,
+// the habits of a library that gives its name, or an age of SenderQuarantine::kLongestCall.
 //
 // Between a hang-up and that verdict, the sender's other connections must wait. They do so first for the
 // SocketInspector, and then for a doubt among the SenderQuarantine.
@@ -27,6 +27,7 @@ class ConnectionTracker {
     bool consumed = false;  // All input that was read is.
     bool paused = false;
     bool closing = false;  // No more commands will be taken.
+    bool revoked = false;  // A library that is told so closes in order, logs in again, and repeats its call.
   };
   enum class End : uint8_t { kClosed, kFailed, kHandedOn };
   // What the client has learnt on this connection. Each includes those before it.
@@ -37,22 +38,11 @@ class ConnectionTracker {
     kOfLostWatch,
   };
 
-  // All that a calm tracker knows and Remains don't tell exactly, for another thread to go on with.
-  struct Trail {
-    std::shared_ptr<void> watched;  // By the SocketInspector.
-    WrittenKeys written;
-    Sender sender;
-    uint64_t received = 0;
-    uint64_t piece_bytes = 0;
-    Instant call_began_at;
-    Instant cancels_until;
-    Instant moved_at;
-    Instant aged_at;
-    Instant input_at;
-    bool local = false;
-    bool read_all = false;
-    bool older_precede_pause = false;
-    bool many_users = false;
+  // The calls that may be the pieces of one repeat.
+  struct Attempt {
+    Instant began;
+    uint64_t admitted = 0;  // Its guarded writes that a quarantine check has let pass,
+    uint64_t refused = 0;   // and all that it has not.
   };
 
   // `stream` must last until OnEnd.
@@ -66,6 +56,17 @@ class ConnectionTracker {
   Instant opened_at() const { return opened_at_; }
   // Since then the client has been owed a reply.
   Instant call_began_at() const { return call_began_at_; }
+  // Null unless it comes from another machine or container.
+  RemoteCallers::Caller* caller() const { return caller_.get(); }
+  // Whether its last input may be a piece of a longer call.
+  bool Pipelines() const { return piece_bytes_ >= kLeastPiece; }
+  Instant input_at() const { return input_at_; }
+  const Attempt& attempt() const { return attempt_; }
+  // Whether it has yet to finish a call that writes.
+  bool in_first_call() const { return first_call_; }
+  // A refusal makes a program cancel its other calls, and that may raise fences, and so on for ever. So a refusal waits
+  // until those have ended, unless others share the connection. It is asked for a fence that is `lenient`, or not.
+  bool PutsOffRefusal(bool lenient) const;
   bool may_be_gone() const { return hung_up() && peer_ != Peer::kReadsOn; }
   // It has long waited too, so its library may have sent the rest of its input elsewhere, and that must not run.
   bool deserted() const { return deserted_; }
@@ -86,15 +87,18 @@ class ConnectionTracker {
   void Learn(Knowledge knowledge) { known_ = std::max(known_, knowledge); }
   // The client learns from a refusal only once its call is over, or the refusal is old and has been read.
   void OnRefused(Knowledge knowledge);
+  void OnAdmitted(bool guarded) {
+    attempt_.admitted += guarded ? 1 : 0;
+    first_call_until_ = std::min(first_call_until_, context_.now);
+  }
 
   // At least how many of its replies the client has read.
   std::optional<uint64_t> RepliesRead() const;
 
   // Returns whether that changes the sender.
   bool SetUser(std::string_view user);
-  // The connection has had `received` bytes, and was `at_rest` before the latest of those, which may have
-  // `waited` so long for a round.
-  void OnInput(uint64_t received, bool at_rest, Duration waited);
+  // The connection was `at_rest` before these bytes, which may have `waited` so long for a round.
+  void OnInput(uint64_t bytes, bool at_rest, Duration waited);
   void OnQuit() { stake_ = Stake::kNothing; }
   void OnHangUp(const Flow& flow);
   // Call the first after each step, and the second ten times a second.
@@ -105,15 +109,14 @@ class ConnectionTracker {
   void OnEnd(const Flow& flow, End end);
   // Call the first before the second, if the connection leaves whole.
   void ForgetIfRested(const Flow& flow);
-  Remains Export();
+  void Export(ConnectionState& state);
   // Whether nothing is being judged.
   bool calm() const {
     return !hung_up() && stake_ == Stake::kWritesAndTransaction && !refusal_ && doubt_ == nullptr && !stalled_ &&
-           !cut_off_ && !deserted_ && !Hesitates();
+           !cut_off_ && !deserted_ && !Hesitates() && (!caller_ || caller_->missed_since.load() == Instant::max());
   }
-  // Requires: it is calm, and all orders are answered. Only OnEnd may follow.
-  Trail Leave();
-  void Follow(Trail trail);
+  // For a connection that changes threads. See SocketInspector.
+  std::shared_ptr<void> WatchInTransit() { return socket_inspector_.WatchInTransit(*stream_, client_.id); }
 
  private:
   // Less than a library's buffer, and than the first packet of a piece that fills it.
@@ -140,12 +143,17 @@ class ConnectionTracker {
 
   bool hung_up() const { return peer_ != Peer::kConnected; }
   bool owed() const { return peer_ > Peer::kServed; }
-  bool wrote() const { return stake_ != Stake::kNothing && !requests_.written().empty(); }
+  bool wrote() const { return stake_ != Stake::kNothing && requests_.written().has_guarded(); }
+  // A check-and-set that is run again watches and reads before it gets to its repeat.
+  bool MayPrecedeRepeat() { return !Knows(Knowledge::kHasWritten) && !refusal_ && unfinished_().watched_slot; }
   bool cancels() const { return context_.now < cancels_until_; }
   uint64_t Replies() const { return requests_.written_replies().for_client; }
-  bool Pipelines() const { return piece_bytes_ >= kLeastPiece; }
+  void Greet(const ConnectionState& state);
   Seam FindSeam(uint64_t bytes) const;
-  void AgeKeys(Duration rest);
+  void Show(const Flow& flow);
+  void Follow(const Trail& trail);
+  void ForgetOldCalls(Duration rest);
+  void KeepMarksInBounds();
   std::optional<FarEnd> Look() const;
   // Both are false where the kernel can't tell.
   bool HasUnread() const { return !Look().value_or(FarEnd()).has_read_all(); }
@@ -153,13 +161,13 @@ class ConnectionTracker {
   // The client has read all the replies that have left.
   void OnReadAll(const Flow& flow);
   void LookForLostReplies();
+  void LookForUnreadReplies();
   bool FindsHangUp(bool thoroughly) const;
   void LookAfterHangUp(const Flow& flow);
   bool MayLackReplies(const Flow& flow, End end);
-  // Returns the origin for its fence.
-  Instant JudgeReset();
   Sender SenderOfWrites() const;
-  void Fence(bool writes, Instant origin = Instant::max());
+  Remains Describe();
+  void Fence(bool writes, bool in_order = false);
   SenderQuarantine::SlowCall AsSlowCall() const;
   void ProlongFences();
   void KeepDoubt(bool has_input, uint64_t question);
@@ -176,36 +184,48 @@ class ConnectionTracker {
   Sender sender_;
   const Instant opened_at_;
   std::shared_ptr<void> watched_;  // By the SocketInspector, until a hang-up shows among the fences.
+  std::shared_ptr<RemoteCallers::Caller> caller_;
   SenderQuarantine::Fence* doubt_ = nullptr;
-  uint64_t doubted_orders_ = 0;
+  struct Doubted {
+    bool exact = false;  // Otherwise it has every slot.
+    bool lenient = false;
+    uint64_t orders = UINT64_MAX;
+    uint64_t marks = 0;
+  } doubted_;
 
   Peer peer_ = Peer::kConnected;
   Stake stake_ = Stake::kWritesAndTransaction;
   Knowledge known_;
   std::optional<Refusal> refusal_;  // The first that the client has yet to learn from.
 
-  uint64_t received_ = 0;
-  uint64_t piece_bytes_;  // Since the last rest.
+  uint64_t carried_bytes_ = 0;  // The next input begins with these, which another session has had.
+  size_t mark_bytes_ = 0;       // Its part of Shared::mark_bytes.
+  uint64_t piece_bytes_;        // Since the last rest.
   uint64_t replies_ = 0;
   uint64_t replies_at_hang_up_ = 0;
   std::optional<uint64_t> replies_while_reading_;  // After that.
   Instant call_began_at_;
+  Attempt attempt_;
+  bool first_call_ = true;
+  Instant first_call_until_ = Instant::max();  // At least.
   Instant cancels_until_;
   Instant old_input_until_;  // What is read until then may have waited for long.
   Instant moved_at_;         // A call began, or a reply left.
-  Instant aged_at_;
+  Instant pause_ended_at_;   // Of the last long rest.
   Instant input_at_;
+  Instant socket_empty_at_;  // A Unix socket last had no input then, while it was not being read.
   Instant prolonged_at_;
   Instant hung_up_at_;
   Instant listens_until_;
   Instant sounded_at_;
-  size_t undelivered_ = 0;            // As it was then.
-  bool local_ = false;                // The kernel describes the client's socket.
-  bool read_all_ = false;             // A tick has seen that since its last input.
-  bool older_precede_pause_ = false;  // The older written keys came before a long rest.
-  bool many_users_ = false;           // The written keys are not all of one user.
-  bool stalled_ = false;              // It has waited long enough to give up.
-  bool cut_off_ = false;  // Its machine has stopped acknowledging replies, so a hang-up would not arrive either.
+  size_t undelivered_ = 0;    // As it was then.
+  bool local_ = false;        // The kernel describes the client's socket.
+  bool read_all_ = false;     // A look has seen that since its last input.
+  bool left_unread_ = false;  // The last look since then has seen the opposite.
+  bool cancelled_ = false;    // The client itself has hung up, too soon for most timeouts.
+  bool many_users_ = false;   // The recent writes are not all of one user.
+  bool stalled_ = false;      // It has waited long enough to give up.
+  bool cut_off_ = false;      // Its machine has stopped acknowledging replies, so a hang-up would not arrive either.
   bool deserted_ = false;
 };
 

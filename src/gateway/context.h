@@ -12,6 +12,7 @@
 #include "gateway/pacing.h"
 #include "gateway/routing_table.h"
 #include "gateway/shared.h"
+#include "gateway/stalls.h"
 #include "resp/link/messages.h"
 #include "resp/protocol/admission_queue.h"
 #include "resp/protocol/bounds.h"
@@ -70,11 +71,8 @@ struct Context {
   // The time when the present input, or step, began. Reading the clock for each command would cost as much as parsing
   // it.
   Instant now;
-  Instant ticked_at = now;
-  Instant woke_at;  // From a time in which the thread did not run.
-  Duration stood_for{};
-  Duration tick_gap{};    // Before the last tick.
-  Instant thawed_at;      // From one so long that it must not count toward any deadline.
+  Stalls stalls{now};
+  Instant thawed_at;      // From a stall so long that it must not count toward any deadline.
   Instant off_beat_at;    // When a reply last had link::kOffBeat.
   uint64_t commands = 0;  // Those that `shared` does not count yet.
   uint64_t writes = 0;    // Likewise for the runtime's counters.
@@ -126,12 +124,9 @@ struct Context {
   bool keeps_far_beat() const { return streaming && wide(); }
   // Of the rounds.
   Duration beat() const { return keeps_far_beat() ? kFarBeat : kFlushBeat; }
-  bool MissedTicks() const { return now - ticked_at > 300ms; }
-  Instant ThawedAt() const { return MissedTicks() && now - ticked_at > options.deadline / 2 ? now : thawed_at; }
-  // For how long the thread has just stood still.
-  Duration StoodStill() const { return MissedTicks() ? now - ticked_at : now - woke_at < 1s ? stood_for : Duration(); }
-  // About how long new input may have waited for the thread, which should `tick` so often.
-  Duration Lag(Duration tick) const { return std::max({tick_gap - tick, now - ticked_at - tick, StoodStill()}); }
+  Instant ThawedAt() const { return stalls.Present(now) > options.deadline / 2 ? now : thawed_at; }
+  Duration StoodStill() const { return stalls.Latest(now); }
+  Duration Lag(Duration tick) const { return stalls.Lag(now, tick); }
   // A small one may have to wait for an Overdraft.
   bool RequestFits(size_t bytes) const { return bytes <= resp::kSmallBytes || request_bytes + bytes <= most_bytes; }
   bool ReplyFits(size_t bytes) const { return bytes <= resp::kSmallBytes || reply_bytes + bytes <= most_bytes; }

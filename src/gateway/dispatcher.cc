@@ -24,6 +24,8 @@ constexpr std::string_view kOpenUser =
     "DENIED this user has no password, so only the gateway's own machine may use it; give it one in the users file";
 constexpr std::string_view kBehindFence =
     ErrorOfUnsentWrite("-UNCERTAIN it is behind a fenced write, so it was not sent");
+constexpr std::string_view kBehindRefusedMulti =
+    "ERR an earlier MULTI of this connection was refused, so this command was not run; send DISCARD";
 // Probes hold up all of a connection's commands, so after they have failed it stays with this process for a while.
 constexpr Duration kStayInDoubt = 60s;
 // A node takes no longer greeting from a stranger.
@@ -32,6 +34,11 @@ constexpr size_t kLongestLogin = resp::kSmallBytes / 4;
 void HashKeys(const Command& command, Args args, std::vector<KeyHash>& hashes) {
   const size_t end = command.KeysEnd(args.size());
   for (size_t i = 1; i < end; i += command.key_step()) hashes.push_back(HashOfKey(args[i]));
+}
+
+Mark MarkOf(const Command& command, Args args, Slot slot, std::string_view text, bool guarded) {
+  const bool one_key = command.job == nullptr && command.KeysEnd(args.size()) <= 1 + command.key_step();
+  return Mark::OfWrite(slot, one_key ? std::optional(args[1]) : std::nullopt, text, guarded);
 }
 
 PendingRequest::Nil NilOf(Sort sort, bool guarded) {
@@ -65,11 +72,8 @@ Dispatcher::Dispatcher(Context& context, SessionId session, LinkPools& link_pool
     bars_.Raise(slot, cause.view(), requests_.taken());
   };
   Import(state);
-  NoteWhatACrashWouldTake();
-  if (moved != nullptr) {
-    connection_tracker_.Follow(std::move(moved->trail));
-    return;
-  }
+  ShowTransaction();
+  if (moved != nullptr) return;
   card_->Enrol(context.shared.activity.roster, client_, dialled_);
   if (state.remains.opened_ns == 0 && state.login.empty()) return;
   card_->Inherit(state.login.size() == 2 ? std::optional(state.login[0]) : std::nullopt,
@@ -94,10 +98,13 @@ void Dispatcher::Import(const ConnectionState& state) {
   input_ = &commands;
   link::ForEachCommand(commands.view(), context_.words, [this](Args args, std::string_view text) {
     text_ = text;
-    return Take(resp::FindCommand(args[0]), args);
+    const Command* command = resp::FindCommand(args[0]);
+    FollowTransaction(command, args, text, requests_.taken());
+    return Take(command, args);
   });
   input_ = nullptr;
   if (state.transaction_spoilt) Skip({});
+  multi_refused_ = state.multi_refused;
   replaying_ = false;
   client_.permit = link_pool_->permit();
 }
@@ -105,22 +112,24 @@ void Dispatcher::Import(const ConnectionState& state) {
 ConnectionState Dispatcher::Export() {
   std::vector<ConnectionState::Watched> watches;
   for (const auto& [key, id] : watched().keys()) watches.push_back({key, id});
-  return {.id = client_.id,
-          .dialled = dialled_,
-          .login = link_pool_->login(),
-          .resp3 = client_.protocol == Protocol::kResp3,
-          .from_backup = client_.read_mode.from_backup,
-          .local = client_.read_mode.local_since.has_value(),
-          .name = client_.name,
-          .library = client_.library,
-          .library_version = client_.library_version,
-          .transaction = in_transaction() && transaction_.empty() ? std::string(kMulti) : transaction_,
-          .transaction_spoilt = transaction_spoilt(),
-          .doubts = {router_.doubts().begin(), router_.doubts().end()},
-          .from_afar = from_afar_,
-          .bars = bars_.Export(),
-          .watched = std::move(watches),
-          .remains = connection_tracker_.Export()};
+  ConnectionState state{.id = client_.id,
+                        .dialled = dialled_,
+                        .login = link_pool_->login(),
+                        .resp3 = client_.protocol == Protocol::kResp3,
+                        .from_backup = client_.read_mode.from_backup,
+                        .local = client_.read_mode.local_since.has_value(),
+                        .name = client_.name,
+                        .library = client_.library,
+                        .library_version = client_.library_version,
+                        .transaction = in_transaction() && transaction_.empty() ? std::string(kMulti) : transaction_,
+                        .transaction_spoilt = transaction_spoilt(),
+                        .doubts = {router_.doubts().begin(), router_.doubts().end()},
+                        .from_afar = from_afar_,
+                        .bars = bars_.Export(),
+                        .watched = std::move(watches),
+                        .multi_refused = multi_refused_};
+  connection_tracker_.Export(state);
+  return state;
 }
 
 bool Dispatcher::calm() const {
@@ -132,7 +141,7 @@ bool Dispatcher::calm() const {
 void Dispatcher::Leave(MovedConnection& moved) {
   moved.card = std::exchange(card_, std::make_unique<resp::Card>());
   client_.card = card_.get();
-  moved.trail = connection_tracker_.Leave();
+  moved.watched = connection_tracker_.WatchInTransit();
   moved.bulk_load = is_bulk_load();
 }
 
@@ -142,7 +151,16 @@ Unfinished Dispatcher::Begun() const {
   return begun;
 }
 
+void Dispatcher::ShowTransaction() {
+  open_transaction_.Set(watched_slot(), multi_slot());
+  RemoteCallers::Caller* caller = connection_tracker_.caller();
+  if (caller == nullptr) return;
+  caller->watched_slot.store(watched_slot().value_or(RemoteCallers::kNone), std::memory_order_relaxed);
+  caller->multi_slot.store(multi_slot().value_or(RemoteCallers::kNone), std::memory_order_relaxed);
+}
+
 void Dispatcher::FollowLinkPool() {
+  was_revoked_ = was_revoked();
   if (logging_out_ || client_.permit == link_pool_->permit()) return;
   client_.permit = link_pool_->permit();
   if (client_.permit) card_->Show(client_);
@@ -159,11 +177,14 @@ bool Dispatcher::AwaitsLogin() {
 
 bool Dispatcher::Dispatch(Args args, std::string_view text, const Bytes& input) {
   if (link_pool_->standing() == LinkPool::Standing::kUnchecked) {
-    Skip(args);
+    // A MULTI needs no node. Its transaction is spoilt, and the client knows that it is in one.
+    const bool opens = !in_transaction() && args.size() == 1 && resp::Is(args[0], "multi");
+    Pass(args, text);
+    multi_refused_ &= !opens;
     BarEverySlot(link_pool_->error());
-    SendError(link_pool_->error());
+    opens ? requests_.AddReply(Bytes(nullptr, "+OK\r\n")) : SendError(link_pool_->error());
   } else if (from_afar_ && link_pools_.anonymous()->permit()) {
-    Skip(args);
+    Pass(args, text);
     SendError(kOpenCluster);
   } else if (IsClosed(*link_pool_)) {
     client_.quit = true;
@@ -175,9 +196,10 @@ bool Dispatcher::Dispatch(Args args, std::string_view text, const Bytes& input) 
     }
     const Command* command = resp::FindCommand(args[0]);
     verdict_ = QuarantineCheck::Verdict::kRun;
+    text_ = text;
     if (command != nullptr && command->Takes(args.size())) Judge(*command, args);
     if (verdict_ == QuarantineCheck::Verdict::kWait) return false;
-    text_ = text;
+    FollowTransaction(command, args, text, requests_.taken());
     input_ = &input;
     const uint64_t writes = context_.writes;
     std::ignore = Take(command, args);
@@ -185,6 +207,32 @@ bool Dispatcher::Dispatch(Args args, std::string_view text, const Bytes& input) 
   }
   ++context_.commands;
   return true;
+}
+
+void Dispatcher::Pass(Args args, std::string_view text, bool dropped) {
+  const bool was_open = in_transaction();
+  verdict_ = QuarantineCheck::Verdict::kRun;
+  FollowTransaction(resp::FindCommand(args[0]), args, text, requests_.taken() - (dropped ? 1 : 0));
+  Skip(args);
+  if (!was_open) multi_refused_ = in_transaction();
+}
+
+// Though a transaction may never run, a library may send its end again alone, or all of it without its watch.
+void Dispatcher::FollowTransaction(const Command* command, Args args, std::string_view text, uint64_t order) {
+  if (!in_transaction()) {
+    transaction_mark_ = {};
+    multi_refused_ = false;
+    return;
+  }
+  if (command == nullptr || !command->Takes(args.size())) return;
+  if (command->group == Group::kWrite) {
+    const Mark mark = MarkOf(*command, args, SlotOf(args[1]), text, /*guarded=*/true);
+    transaction_mark_ = Mark::OfSequence(transaction_mark_, mark);
+    if (!replaying_) requests_.written().OnTaken(order, mark, /*in_any_case=*/true);
+  } else if (command->verb == resp::Verb::kExec && transaction_mark_ && !watched().empty() &&
+             verdict_ <= QuarantineCheck::Verdict::kAbort) {
+    requests_.written().OnTaken(order, transaction_mark_, /*in_any_case=*/true);
+  }
 }
 
 // The command before has passed all that depends only on the connection, and no command of a run changes any of that.
@@ -209,8 +257,8 @@ size_t Dispatcher::DispatchRun(std::string_view input) {
     if (!slot) break;
     const bool guarded = writes && !resp::IsHarmlessToRepeat(*command, args);
     if (!run.Add(parsed.text(), *slot, NilOf(writes ? Sort::kWrite : Sort::kRead, guarded))) break;
-    for (size_t i = 1; guarded && i < command->KeysEnd(args.size()); i += command->key_step())
-      requests_.written().OnTaken(requests_.taken() - 1, *slot, HashOfKey(args[i]));
+    if (writes)
+      requests_.written().OnTaken(requests_.taken() - 1, MarkOf(*command, args, *slot, parsed.text(), guarded));
     if (meter().Count(*command, args)) meter().Place(requests_.taken());
     rest.remove_prefix(parsed.text().size());
   }
@@ -223,17 +271,18 @@ size_t Dispatcher::DispatchRun(std::string_view input) {
 
 inline void Dispatcher::Judge(const Command& command, Args args) {
   if (!in_transaction() && command.group == Group::kWrite) {
-    if (write_.transaction || write_.changed.size() > kMostKeys) write_ = {};
-    write_.changed.clear();
-    if (!resp::IsHarmlessToRepeat(command, args)) HashKeys(command, args, write_.changed);
-    if (quarantine_check_.open()) return;
+    if (write_.transaction) write_ = {};
     write_.slot = SlotOf(args[1]);
-    verdict_ = quarantine_check_.Judge(write_);
-  } else if (command.verb == resp::Verb::kExec && in_transaction()) {
-    write_ = {watched_slot().value_or(queued_slot_), true, queued_writes_, Begun().watched};
+    write_.marks.assign(1, MarkOf(command, args, write_.slot, text_, !resp::IsHarmlessToRepeat(command, args)));
+    if (!quarantine_check_.open()) verdict_ = quarantine_check_.Judge(write_);
+  } else if (command.verb == resp::Verb::kExec && in_transaction() && !transaction_spoilt()) {
+    write_ = {.slot = watched_slot().value_or(queued_slot_), .transaction = true, .changed = queued_writes_};
     if (write_.keyless() && args.size() > 2) write_.slot = SlotOf(args[2]);  // The key of its first condition.
-    // A check-and-set that is run again may write other keys, but it watches the same.
-    if (write_.guarded()) write_.changed.insert(write_.changed.end(), write_.watched.begin(), write_.watched.end());
+    for (const auto& [key, id] : watched().keys()) write_.watched.push_back(Mark::OfWatch(write_.slot, HashOfKey(key)));
+    if (transaction_mark_) {
+      write_.marks = {transaction_mark_};
+      write_.marks.insert(write_.marks.end(), write_.watched.begin(), write_.watched.end());
+    }
     verdict_ = quarantine_check_.Judge(write_);
   }
 }
@@ -247,8 +296,10 @@ void Dispatcher::TurnAway(Slot slot, bool writes) {
   }
   fenced_at_ = context_.now;
   // A fence refuses again and again, so a bar that lingered would shut the slot's other keys out as long.
-  if (writes) bars_.Raise(slot, kBehindFence, requests_.taken() + 1, {});
-  SendError(QuarantineCheck::ErrorOf(verdict_));
+  const std::string_view error = QuarantineCheck::ErrorOf(verdict_);
+  const bool overloaded = verdict_ == QuarantineCheck::Verdict::kOverloaded;
+  if (writes) bars_.Raise(slot, overloaded ? ErrorReply(error).view() : kBehindFence, requests_.taken() + 1, {});
+  SendError(error);
 }
 
 bool Dispatcher::HasOutlastedFence() const {
@@ -264,6 +315,7 @@ void Dispatcher::Send(resp::Reply reply) {
 }
 
 void Dispatcher::SendQueued() {
+  if (multi_refused_) return SendError(kBehindRefusedMulti);
   if (!replaying_) requests_.AddReply(Bytes(nullptr, "+QUEUED\r\n"));
 }
 
@@ -291,7 +343,8 @@ void Dispatcher::Submit(Bytes text, Slot slot, Sort sort, bool writes) {
   // Its read must wait for an owner's word, which this user may not ask for itself.
   if (!writes && client_.backups_only() && router_.doubts().contains(slot)) Probe(slot, [](const Bytes&) {});
   if (writes) {
-    for (const KeyHash key : write_.changed) requests_.written().OnTaken(requests_.taken(), slot, key);
+    connection_tracker_.OnAdmitted(write_.guarded());
+    for (const Mark mark : write_.marks) requests_.written().OnTaken(requests_.taken(), mark);
   }
   const bool unhurried =
       requests_.Unhurried(writes) || context_.runtime.Chaos(writes ? "gateway.unhurried_write" : "gateway.unhurried");
@@ -364,10 +417,6 @@ void Dispatcher::RunTransaction(std::optional<Slot> slot, bool writes) {
   if (transaction_.empty()) return requests_.AddReply(Bytes(nullptr, "*0\r\n"));
   Bytes text(std::move(transaction_.append(kExec)));
   ClearTransaction();
-  if (!watched().empty() && verdict_ <= QuarantineCheck::Verdict::kAbort) {
-    // Though it may never run, a repeat of it would lack the watch.
-    for (const KeyHash key : write_.changed) requests_.written().Add(write_.slot, key);
-  }
   Submit(std::move(text), slot.value_or(link::kNoSlot), Sort::kTransaction, writes);
 }
 
@@ -512,7 +561,8 @@ Dispatcher::Doubts Dispatcher::SettleDoubts(bool& probed) {
 }
 
 void Dispatcher::Advance(Stream* output, bool news) {
-  NoteWhatACrashWouldTake();
+  ShowTransaction();
+  was_revoked_ = was_revoked();
   requests_.Advance(output, news);
   meter().OnReplies(requests_.replies_given());
   if (application_ && requests_.empty()) CheckApplication();

@@ -32,6 +32,8 @@ class Dispatcher final : public resp::Intake, Caller {
   bool is_revoked() const {
     return link_pool_->standing() == LinkPool::Standing::kDenied && !link_pool_->login().empty();
   }
+  // Its client may have been told so, though the login holds again.
+  bool was_revoked() const { return was_revoked_ || is_revoked(); }
   bool idle() const { return requests_.empty() && !local_task_ && !logging_out_; }
   // How many commands in a row, up to the latest, were writes.
   uint64_t writes_in_a_row() const { return writes_in_a_row_; }
@@ -64,6 +66,8 @@ class Dispatcher final : public resp::Intake, Caller {
   // `text` is the command in RESP, and lies in `input`. Returns false, having done nothing, if it waits at the
   // quarantine check.
   [[nodiscard]] bool Dispatch(resp::Args args, std::string_view text, const Bytes& input);
+  // Takes note of a command that the caller refuses, as Intake::Skip does. Unless it is `dropped`, it gets an order.
+  void Pass(resp::Args args, std::string_view text, bool dropped = false);
   // Call it just after a command has become a request. Dispatches those at the start of `input` that are like it, and
   // returns their size.
   size_t DispatchRun(std::string_view input);
@@ -126,7 +130,10 @@ class Dispatcher final : public resp::Intake, Caller {
     return in_transaction() && !is_stranger() ? std::optional(queued_slot_) : std::nullopt;
   }
   Unfinished Begun() const;
-  void NoteWhatACrashWouldTake() { open_transaction_.Set(watched_slot(), multi_slot()); }
+  // For the gateway that follows a crash, and for the sender's new connections.
+  void ShowTransaction();
+  // Call it for each command, whatever becomes of that.
+  void FollowTransaction(const resp::Command* command, resp::Args args, std::string_view text, uint64_t order);
   // Sets `write_` and `verdict_`, if the command would submit a write or a transaction.
   void Judge(const resp::Command& command, resp::Args args);
   void TurnAway(Slot slot, bool writes);
@@ -167,7 +174,9 @@ class Dispatcher final : public resp::Intake, Caller {
   std::string transaction_;
   Slot queued_slot_ = link::kNoSlot;
   std::vector<KeyHash> queued_writes_;
-  size_t weight_at_node_ = 0;  // What a node counts for it, against the same limit.
+  Mark transaction_mark_;       // Of all the writes since MULTI, though it be spoilt.
+  bool multi_refused_ = false;  // The client may not know that it is in a transaction.
+  size_t weight_at_node_ = 0;   // What a node counts for it, against the same limit.
   resp::Charge queued_;
   bool replaying_ = false;  // The gateway before this one has answered these commands.
 
@@ -176,6 +185,7 @@ class Dispatcher final : public resp::Intake, Caller {
   uint64_t writes_in_a_row_ = 0;
   bool logging_out_ = false;
   bool login_failed_ = false;
+  bool was_revoked_ = false;
   bool probed_to_leave_ = false;
   std::optional<uint64_t> probes_end_;  // How many requests it had taken with those probes.
   Instant stays_until_;

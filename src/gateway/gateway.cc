@@ -36,6 +36,10 @@ class Gateway::Impl final : Switchboard {
   }
 
   void Adopt(std::unique_ptr<Stream> stream, ConnectionState state, MovedConnection* moved = nullptr) {
+    ReleaseIfMovable(Open(std::move(stream), std::move(state), moved));
+  }
+
+  Session& Open(std::unique_ptr<Stream> stream, ConnectionState state, MovedConnection* moved) {
     context_.now = context_.runtime.Now();
     if (state.id == 0) {
       state.id = ++shared_->connections_received;
@@ -48,7 +52,7 @@ class Gateway::Impl final : Switchboard {
     const SessionId id = free_.back();
     free_.pop_back();
     seats_[id].session = std::make_unique<Session>(context_, id, link_pools_, *local_, std::move(stream), state, moved);
-    ReleaseIfMovable(*seats_[id].session);
+    return *seats_[id].session;
   }
 
   void Release(Function<bool(const Stream&)> movable, Session::Heir take) {
@@ -238,12 +242,8 @@ class Gateway::Impl final : Switchboard {
 
   void TickLinks() {
     context_.now = context_.runtime.Now();
-    if (context_.MissedTicks()) {
-      context_.stood_for = context_.StoodStill();
-      context_.woke_at = context_.now;
-    }
     context_.thawed_at = context_.ThawedAt();
-    context_.tick_gap = context_.now - std::exchange(context_.ticked_at, context_.now);
+    context_.stalls.OnTick(context_.now);
     ForEach([](Session& session) { session.TickOften(); });
     shared_->commands_received += std::exchange(context_.commands, 0);
     context_.runtime.Count("gateway.writes", std::exchange(context_.writes, 0));
@@ -303,6 +303,10 @@ void Gateway::Adopt(std::unique_ptr<Stream> stream, const ConnectionState& state
 
 void Gateway::Adopt(std::unique_ptr<Stream> stream, const ConnectionState& state, MovedConnection& moved) {
   impl_->Adopt(std::move(stream), state, &moved);
+}
+
+void Gateway::Dismiss(std::unique_ptr<Stream> stream, const ConnectionState& state) {
+  impl_->Open(std::move(stream), state, nullptr).Dismiss();
 }
 
 void Gateway::EnableMoves(Mobility mobility) { impl_->EnableMoves(std::move(mobility)); }

@@ -39,6 +39,8 @@ class Gateway {
   void Adopt(std::unique_ptr<Stream> stream, const ConnectionState& state);
   // The same for one that another thread has given up.
   void Adopt(std::unique_ptr<Stream> stream, const ConnectionState& state, MovedConnection& moved);
+  // The same for a gateway that stops: it runs no command, and closes the connection within about two seconds.
+  void Dismiss(std::unique_ptr<Stream> stream, const ConnectionState& state);
   // Lets it give connections to the other threads, as ThreadPacker decides. Call it before any comes.
   void EnableMoves(Mobility mobility);
   // From now on, each connection that `movable` picks takes no more commands, and goes to `take` once its replies have

@@ -2,24 +2,23 @@
 
 #include <memory>
 
-#include "gateway/connection_tracker.h"
 #include "gateway/pacing.h"
+#include "gateway/shared.h"
 #include "gateway/whole_call.h"
 #include "resp/commands/client_registry.h"
 
 namespace tercet::gateway {
 
-// What goes with a connection from one thread to another, beside its ConnectionState. That alone, which is all that
-// another process gets, would be safe only for an event as rare as a reload. With this, a move is no more than a pause
-// between two commands.
+// What goes with a connection from one thread to another, beside its ConnectionState. With this, a move is no more than
+// a pause between two commands.
 struct MovedConnection {
   size_t home = 0;  // The thread that accepted it.
   size_t to = 0;
 
   std::shared_ptr<Shared> shared;    // The next two need it.
   std::unique_ptr<resp::Card> card;  // It stays in the roster meanwhile.
-  ConnectionTracker::Trail trail;
-  uint64_t consumed = 0;  // These two are places in its input.
+  std::shared_ptr<void> watched;     // By the SocketInspector.
+  uint64_t consumed = 0;             // These two are places in its input.
   uint64_t received = 0;
   WholeCall call;
   ClientPace pace;

@@ -23,6 +23,8 @@ struct Options {
 
   // What one thread has for requests, and as much again for replies.
   size_t room() const { return memory_bytes / threads / 2; }
+  // What all threads have besides, to remember the writes that may be repeated.
+  size_t room_for_marks() const { return memory_bytes / 16; }
 };
 
 }  // namespace tercet::gateway

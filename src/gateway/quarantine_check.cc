@@ -26,6 +26,8 @@ std::string_view QuarantineCheck::ErrorOf(Verdict verdict) {
       return ErrorOfUnsentWrite(
           "UNCERTAIN the gateway has just started after a crash, so this write may be a repeat of one that was "
           "applied; it was not sent");
+    case Verdict::kOverloaded:
+      return "OVERLOADED this gateway is too busy to tell whether this write is a repeat";
     case Verdict::kDeserted:
       return "ERR the client hung up while it waited for a reply, so this write was not run";
     default:
@@ -36,22 +38,25 @@ std::string_view QuarantineCheck::ErrorOf(Verdict verdict) {
 }
 
 Verdict QuarantineCheck::Judge(const Write& write) {
-  awaits_client_ = false;
+  awaits_client_ = must_not_outwait_ = false;
   const Verdict verdict = Decide(write);
   if (!std::exchange(waiting_, nullptr)) waiting_since_ = Instant::max();
-  if (verdict != Verdict::kWait) return verdict;
+  const bool put_off =
+      verdict == Verdict::kMayRepeat && connection_tracker_.PutsOffRefusal(quarantine_.IsLenient(*blamed_));
+  if (verdict != Verdict::kWait && !put_off) return verdict;
   waiting_since_ = std::min(waiting_since_, context_.now);
-  out_of_patience_ |= awaits_client_
+  out_of_patience_ |= awaits_client_ || must_not_outwait_
                           ? context_.now - waiting_since_ >= SenderQuarantine::kLongestWait
                           : context_.now - std::max(waiting_since_, context_.ThawedAt()) >= context_.options.deadline;
-  if (out_of_patience_) return Verdict::kMayRepeat;
+  if (out_of_patience_) return put_off || awaits_client_ ? Verdict::kMayRepeat : Verdict::kOverloaded;
   waiting_ = &write;
-  context_.switchboard.WakeSoon(session_);
-  return verdict;
+  put_off ? context_.switchboard.LookAgain(session_) : context_.switchboard.WakeSoon(session_);
+  return Verdict::kWait;
 }
 
 void QuarantineCheck::OnTurnedAway(const Write& write, Verdict verdict) {
   if (verdict == Verdict::kAbort) return connection_tracker_.Learn(Knowledge::kOfLostWatch);
+  if (verdict == Verdict::kOverloaded) return context_.runtime.Count("gateway.request_refused");
   const bool crash = verdict == Verdict::kAfterCrash;
   const bool continues = verdict == Verdict::kMayContinue;
   context_.runtime.Count(crash ? "gateway.write_refused_after_crash" : "gateway.repeat_refused");
@@ -66,6 +71,25 @@ void QuarantineCheck::OnTurnedAway(const Write& write, Verdict verdict) {
   connection_tracker_.OnRefused(write.transaction && (continues || crash) ? Knowledge::kOfLostWatch
                                 : continues                               ? Knowledge::kOfLostMulti
                                                                           : Knowledge::kHasWritten);
+}
+
+bool QuarantineCheck::AwaitsOlderConnections(const Write& write) {
+  const RemoteCallers::Caller* own = connection_tracker_.caller();
+  if (own == nullptr) return false;
+  Shared& shared = context_.shared;
+  const bool first = !write.marks.empty() && !std::exchange(has_called_for_write_, true) &&
+                     !connection_tracker_.Knows(Knowledge::kHasWritten);
+  const bool unwatched =
+      write.transaction && write.watched.empty() && !write.keyless() && !std::exchange(has_called_for_watch_, true);
+  if (first || unwatched) {
+    older_ = shared.remote_callers.Call(
+        connection_tracker_.sender().host, *own,
+        {write.slot, first ? write.marks.front() : Mark(), unwatched, connection_tracker_.Pipelines()},
+        *shared.socket_inspector, context_.now);
+  }
+  const auto settled = [&](const auto& older) { return RemoteCallers::IsSettled(older, *shared.socket_inspector); };
+  if (std::erase_if(older_, settled) > 0) looked_ = false;  // Its answer may have been a reset.
+  return !older_.empty();
 }
 
 bool QuarantineCheck::AwaitsHangUps() {
@@ -89,8 +113,10 @@ Verdict QuarantineCheck::Decide(const Write& write) {
   if (context_.shared.crash_undecided) return Verdict::kWait;
   const bool writes = !write.only_reads();
   if (writes && connection_tracker_.deserted()) return Verdict::kDeserted;
+  if (AwaitsOlderConnections(write)) return Verdict::kWait;
   // The rest of a transaction is the first that its new connection writes.
-  if (writes && AwaitsHangUps() && (write.guarded() || !connection_tracker_.Knows(Knowledge::kHasWritten)))
+  if (writes && AwaitsHangUps() &&
+      (hang_up_ != 0 || write.guarded() || !connection_tracker_.Knows(Knowledge::kHasWritten)))
     return Verdict::kWait;
   const Verdict of_crash =
       writes && after_crash_ ? MeetCrash(write.guarded(), write.transaction, !write.watched.empty()) : Verdict::kRun;
@@ -116,10 +142,14 @@ Verdict QuarantineCheck::Decide(const Write& write) {
   }
 }
 
-bool QuarantineCheck::CoversCall(Instant raised, Instant until, Instant now) const {
-  const Instant began = connection_tracker_.call_began_at();
-  return now < until || (began >= raised - SenderQuarantine::kLongestWait && began < until &&
-                         now < until + SenderQuarantine::kLongestCall);
+// An attempt that began under it is no repeat once it has had more refusals than writes were lost, or once far more of
+// its writes have passed than the lost call can have held back.
+bool QuarantineCheck::CoversCall(Instant raised, Instant until, Instant now, uint64_t lost_writes) const {
+  if (now < until) return true;
+  const auto& [began, admitted, refused] = connection_tracker_.attempt();
+  return began >= raised - SenderQuarantine::kLongestWait && began < until &&
+         now < until + SenderQuarantine::kLongestCall && refused < lost_writes &&
+         admitted <= refused + resp::kMaxCommandsInFlight;
 }
 
 bool QuarantineCheck::CoversConnection(Instant raised, Instant until, Instant now, bool however_late) const {
@@ -145,8 +175,9 @@ Verdict QuarantineCheck::MeetCrash(bool guarded, bool transaction, bool watches)
 bool QuarantineCheck::Matters(const SenderQuarantine::Fence& fence, Instant now) const {
   const Kind kind = fence.kind;
   if (kind == Kind::kNone || !fence.MayBeOf(connection_tracker_.sender())) return false;
+  if (kind != Kind::kWatched && !connection_tracker_.in_first_call() && quarantine_.IsLenient(fence)) return false;
   if (kind == Kind::kDoubt) return fence.client != connection_tracker_.client() && now < fence.until.load();
-  if (kind == Kind::kWrote) return CoversCall(fence.raised, fence.until, now);
+  if (kind == Kind::kWrote) return CoversCall(fence.raised, fence.until, now, quarantine_.CountOf(fence));
   return MayContinue(fence, now, fence.unwarned > 0 || &fence == warned_by_);
 }
 
@@ -165,30 +196,35 @@ Verdict QuarantineCheck::Meet(const SenderQuarantine::Fence& fence, const Write&
   if (write.only_reads()) return Verdict::kRun;
   if (kind == Kind::kDoubt) return MeetDoubt(fence, write);
   // The rest of a MULTI may name any key of its slot.
-  if (kind == Kind::kInMulti && fence.Has(write.slot)) return Verdict::kMayContinue;
+  if (kind == Kind::kInMulti && fence.Has(write.slot) && !(write.transaction && quarantine_.IsLenient(fence)))
+    return Verdict::kMayContinue;
   return kind == Kind::kWrote && MayRepeat(fence, write) ? Verdict::kMayRepeat : Verdict::kRun;
 }
 
 bool QuarantineCheck::MayRepeat(const SenderQuarantine::Fence& fence, const Write& write) const {
-  return fence.Has(write.slot) &&
-         std::ranges::any_of(write.changed, [&](KeyHash key) { return quarantine_.Covers(fence, key); });
+  return std::ranges::any_of(write.marks, [&](Mark mark) { return quarantine_.Covers(fence, mark); });
 }
 
 Verdict QuarantineCheck::MeetDoubt(const SenderQuarantine::Fence& doubt, const Write& write) {
-  if (!write.guarded() && connection_tracker_.Knows(Knowledge::kHasWritten)) return Verdict::kRun;
+  const bool harmless = !write.guarded() && connection_tracker_.Knows(Knowledge::kHasWritten);
   // Of two that have hung up with input left, the older goes first.
-  const bool may_write =
-      doubt.has_input && !(connection_tracker_.may_be_gone() && connection_tracker_.client() < doubt.client);
+  const bool may_write = !harmless && doubt.has_input &&
+                         !(connection_tracker_.may_be_gone() && connection_tracker_.client() < doubt.client);
   if (!may_write && !MayRepeat(doubt, write)) return Verdict::kRun;
   if (question_ == 0) question_ = quarantine_.Ask();
   if (doubt.answered >= question_) return Verdict::kRun;
-  // A write must not outwait a doubt that is about to lapse.
-  awaits_client_ |= doubt.answered == 0 || doubt.until.load() - context_.now < SenderQuarantine::kLongestWait;
+  awaits_client_ |= doubt.answered == 0;
+  must_not_outwait_ |= doubt.until.load() - context_.now < SenderQuarantine::kLongestWait;
   return Verdict::kWait;
 }
 
 // A transaction need not name the keys that it watches, and one with no key vouches for what was read before it.
 Verdict QuarantineCheck::MeetLostWatch(const SenderQuarantine::Fence& fence, const Write& write, Instant now) const {
+  if (quarantine_.IsLenient(fence)) {
+    if (!write.transaction || write.keyless() || !write.watched.empty()) return Verdict::kRun;
+    const auto was_watched = [&](KeyHash key) { return quarantine_.Covers(fence, Mark::OfWatch(write.slot, key)); };
+    return std::ranges::any_of(write.changed, was_watched) ? Verdict::kMayContinue : Verdict::kRun;
+  }
   if (write.keyless()) {
     const bool told = keyless_warned_ || !MayContinue(fence, now, fence.unwarned_keyless > 0);
     return told && now >= fence.until.load() ? Verdict::kRun : Verdict::kMayContinue;

@@ -7,25 +7,35 @@
 namespace tercet::gateway {
 
 // Keeps one connection's writes from running if another connection of its sender has ended badly, or the gateway has.
+//
+// The rule: refuse only what a library could have sent again.
+//
+//                 A fence refuses                              A lenient one refuses
+//   For writes    a write that has one of its marks            that, in a connection's first call that writes
+//   For a watch   transactions of its slot with no watch       those of them that write a watched key
+//   For a MULTI   writes to its slot                           those outside a transaction, in such a first call
 class QuarantineCheck {
  public:
   // A write command, or a transaction.
   struct Write {
-    // Whether a repeat of it would do harm.
-    bool guarded() const { return !changed.empty(); }
+    // Whether a repeat of it would always do harm.
+    bool guarded() const { return !marks.empty() && marks.front().guarded(); }
     // Only a lost watch can make such a transaction wrong.
-    bool only_reads() const { return transaction && changed.empty() && watched.empty(); }
+    bool only_reads() const { return transaction && marks.empty() && watched.empty(); }
     bool keyless() const { return slot == kSlotCount; }
 
     Slot slot = 0;
     bool transaction = false;
-    std::vector<KeyHash> changed;  // None if a repeat is harmless.
-    std::vector<KeyHash> watched;
+    // Its own comes first. A check-and-set that is run again may write anything, so those of its watch follow.
+    std::vector<Mark> marks;
+    std::vector<Mark> watched;
+    std::vector<KeyHash> changed;  // By a transaction.
   };
   enum class Verdict : uint8_t {
     kRun,
     kAbort,  // It is a transaction that may have lost a part of its watch.
     kWait,
+    kOverloaded,  // The gateway has been too busy to tell.
     kMayRepeat,
     kMayContinue,  // A transaction of a connection that is gone.
     kAfterCrash,
@@ -44,8 +54,8 @@ class QuarantineCheck {
 
   // If so, any write may run.
   bool open() const {
-    return looked_ && hang_up_ == 0 && !awaits_sibling_until_ && near_.empty() && version_ == quarantine_.version() &&
-           !connection_tracker_.deserted() && !after_crash_;
+    return looked_ && hang_up_ == 0 && !awaits_sibling_until_ && older_.empty() && near_.empty() &&
+           version_ == quarantine_.version() && !connection_tracker_.deserted() && !after_crash_;
   }
   // If it must wait, `write` must last until the next is judged.
   Verdict Judge(const Write& write);
@@ -61,6 +71,7 @@ class QuarantineCheck {
 
  private:
   Verdict Decide(const Write& write);
+  bool AwaitsOlderConnections(const Write& write);
   bool AwaitsHangUps();
   Verdict MeetCrash(bool guarded, bool transaction, bool watches) const;
   // Whether a lost connection's transaction may go on in the present call. `however_late` that one has opened.
@@ -71,7 +82,7 @@ class QuarantineCheck {
   Verdict MeetLostWatch(const SenderQuarantine::Fence& fence, const Write& write, Instant now) const;
   bool MayRepeat(const SenderQuarantine::Fence& fence, const Write& write) const;
   // Whether a fence that stood between these times holds for the present call, or for the connection.
-  bool CoversCall(Instant raised, Instant until, Instant now) const;
+  bool CoversCall(Instant raised, Instant until, Instant now, uint64_t lost_writes = UINT64_MAX) const;
   bool CoversConnection(Instant raised, Instant until, Instant now, bool however_late = false) const;
 
   Context& context_;
@@ -82,6 +93,9 @@ class QuarantineCheck {
   bool looked_ = false;   // For the present input.
   uint64_t hang_up_ = 0;  // The latest by then, until the threads have noticed all those.
   std::optional<Instant> awaits_sibling_until_;
+  std::vector<RemoteCallers::Awaited> older_;
+  bool has_called_for_write_ = false;
+  bool has_called_for_watch_ = false;
   uint64_t question_ = 0;
   bool after_crash_ = false;
   uint64_t version_ = 0;
@@ -91,8 +105,9 @@ class QuarantineCheck {
   bool keyless_warned_ = false;
   const Write* waiting_ = nullptr;
   Instant waiting_since_;
-  bool awaits_client_ = false;    // And not just its thread.
-  bool out_of_patience_ = false;  // The rest of the present input waits no more.
+  bool awaits_client_ = false;     // And not just its thread.
+  bool must_not_outwait_ = false;  // A doubt that is about to lapse.
+  bool out_of_patience_ = false;   // The rest of the present input waits no more.
 };
 
 }  // namespace tercet::gateway

@@ -57,9 +57,9 @@ Duration RequestQueue::WaitAtNode() {
   return plain ? std::min(waited, pending.link->WaitInQueue()) : Duration();
 }
 
-void RequestQueue::ExportWritten(Remains& remains, bool held) {
+LostWrites RequestQueue::Lost(bool held, uint64_t from) {
   written_.OnAnswered(head_);
-  written_.Export(remains, [&](uint64_t i) { return held || At(i).state != State::kHeld || At(i).in_doubt; });
+  return written_.Lost([&](uint64_t i) { return held || At(i).state != State::kHeld || At(i).in_doubt; }, from);
 }
 
 void RequestQueue::NoteUnsettled(Settled& settled) {

@@ -10,7 +10,7 @@
 #include "gateway/earlier_nils.h"
 #include "gateway/outage_clock.h"
 #include "gateway/outlet.h"
-#include "gateway/quarantine/written_keys.h"
+#include "gateway/quarantine/recent_writes.h"
 #include "gateway/reply_room.h"
 #include "gateway/request_texts.h"
 #include "gateway/router.h"
@@ -67,10 +67,10 @@ class RequestQueue {
     return empty() || At(head_).state == PendingRequest::State::kDone ? std::nullopt : std::optional(At(head_).slot);
   }
   size_t held() const;
-  // It must hear of a write's keys before the order is added.
-  WrittenKeys& written() { return written_; }
-  // Lists those that a node may have had, and those that are `held` too.
-  void ExportWritten(Remains& remains, bool held);
+  // It must hear of a write before the order is added.
+  RecentWrites& written() { return written_; }
+  // Those that a node may have had, and those that are `held` too. See RecentWrites::Lost.
+  LostWrites Lost(bool held, uint64_t from = 0);
 
   // Small texts are copied, so that they don't keep a large buffer alive.
   Bytes Keep(std::string_view text, const Bytes& buffer) {
@@ -282,7 +282,7 @@ class RequestQueue {
   RequestTexts replies_{context_.spare_chunks};
   Slab slab_;
   OutageClock outage_clock_;
-  WrittenKeys written_;
+  RecentWrites written_;
   bool streams_ = false;
   bool patient_ = false;
   bool eager_ = false;

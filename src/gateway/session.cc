@@ -14,6 +14,9 @@ constexpr size_t kAmpleTcpInput = 64 * kKiB;
 constexpr Duration kFirstLook = 250us;
 constexpr Duration kLastLook = 50ms;
 constexpr Duration kLongestTurn = 2ms;
+// A dismissed client stays so long, and as long again unless it pauses.
+constexpr Duration kStay = 1s;
+constexpr Duration kPauseBetweenCalls = 10ms;
 // A move is put off if no reply comes for this long, so that one slow owner does not hold up the requests for others.
 constexpr Duration kLongestDrainStall = 100ms;
 constexpr Duration kDrainAgainAfterStall = 500ms;
@@ -70,7 +73,22 @@ std::unique_ptr<Stream> Session::Detach(ConnectionTracker::End end) {
   return std::move(stream_);
 }
 
+void Session::Dismiss() {
+  dismissed_at_ = context_.now;
+  context_.switchboard.Wake(id_);
+}
+
+bool Session::StayIsOver() const {
+  const Duration stayed = context_.now - *dismissed_at_;
+  if (stayed < kStay || stayed >= 2 * kStay) return stayed >= kStay;
+  // A busy machine also pauses a client in the middle of a pipeline.
+  SocketInspector& kernel = *context_.shared.socket_inspector;
+  return context_.now - dispatcher_.connection_tracker().input_at() >= kPauseBetweenCalls && idle() &&
+         !kernel.HasInput(*stream_) && kernel.FarEndOf(*stream_).value_or(FarEnd()).unread == 0;
+}
+
 void Session::Release(Heir& heir) {
+  if (dismissed_at_) return;
   heir_ = &heir;
   context_.switchboard.Wake(id_);
 }
@@ -92,7 +110,7 @@ void Session::MoveTo(size_t thread) {
 }
 
 bool Session::CanMove() {
-  return heir_ == nullptr && !closing_ && !input_ended_ && !dropping_ && !refusing_ && !yields_ &&
+  return heir_ == nullptr && !dismissed_at_ && !closing_ && !input_ended_ && !dropping_ && !refusing_ && !yields_ &&
          !parser_.skipping() && !orders().outlet().kept_from() && stream_->queued_bytes() <= kMostCarriedBytes &&
          dispatcher_.calm() && context_.mobility->movable(*stream_);
 }
@@ -134,7 +152,7 @@ std::unique_ptr<Stream> Session::LetGo() {
 }
 
 // Libraries that name themselves need no whole pipelines, and some share a connection among all their callers.
-void Session::BeginPipeline() { orders().BeginPipeline(dispatcher_.client().library.empty()); }
+void Session::BeginPipeline() { orders().BeginPipeline(dispatcher_.client().library.empty() && !dismissed_at_); }
 
 size_t Session::OnInput(const Bytes& input) {
   context_.now = context_.runtime.Now();
@@ -145,7 +163,7 @@ size_t Session::OnInput(const Bytes& input) {
   if (dropping_ && idle()) dropping_ = false;
   input_.Clear();
   if (const uint64_t received = consumed_ + input.size(); received > received_) {
-    dispatcher_.connection_tracker().OnInput(received, consumed_ == received_ && dispatcher_.at_rest(),
+    dispatcher_.connection_tracker().OnInput(received - received_, consumed_ == received_ && dispatcher_.at_rest(),
                                              !in_round         ? Duration()
                                              : context_.wide() ? kFarBeat
                                                                : kFlushBeat);
@@ -216,7 +234,7 @@ size_t Session::Consume(const Bytes& input) {
       const uint64_t taken = orders().taken();
       paused_ = !Run(rest.substr(0, parsed.size), input);
       if (paused_) break;
-      if (parsed.size < rest.size() && orders().taken() == taken + 1)
+      if (parsed.size < rest.size() && orders().taken() == taken + 1 && !dismissed_at_)
         consumed_ += dispatcher_.DispatchRun(rest.substr(parsed.size));
     } else if (parsed.kind == resp::Parsed::Kind::kIncomplete && !context_.RequestFits(parsed.size) &&
                parser_.can_abandon()) {
@@ -311,21 +329,26 @@ void Session::ReleaseReplies() {
 
 ConnectionTracker::Flow Session::flow() const {
   const bool answered = idle() || (dispatcher_.only_probes() && dropped_ == 0 && stream_->queued_bytes() == 0);
-  return {answered, consumed_ == received_, paused_, closing_};
+  return {answered, consumed_ == received_, paused_, closing_, dispatcher_.was_revoked()};
 }
 
 bool Session::Run(std::string_view text, const Bytes& input) {
   const resp::Args args = context_.words.args;
   const uint64_t for_nodes = context_.reads + context_.writes;
+  const Bytes encoded = text.starts_with('*') ? Bytes() : Bytes(link::CommandText(args));
+  if (!encoded.empty()) text = encoded.view();
   if (dropping_) {
-    dispatcher_.Skip(args);
+    dispatcher_.Pass(args, text, /*dropped=*/true);
     ++dropped_;
     context_.switchboard.Wake(id_);
-  } else if (text.starts_with('*')) {
-    if (!dispatcher_.Dispatch(args, text, input)) return false;
-  } else {
-    const Bytes encoded(link::CommandText(args));
-    if (!dispatcher_.Dispatch(args, encoded.view(), encoded)) return false;
+  } else if (dismissed_at_) {
+    dispatcher_.Pass(args, text);
+    dispatcher_.Refuse(Outage("the gateway is stopping, and did not run this command"));
+    // One that never pauses is at least left between two transactions.
+    closing_ = context_.now - *dismissed_at_ >= 2 * kStay - 10 * kPauseBetweenCalls && !dispatcher_.in_transaction();
+    return true;
+  } else if (!dispatcher_.Dispatch(args, text, encoded.empty() ? input : encoded)) {
+    return false;
   }
   closing_ = dispatcher_.client().quit;
   if (closing_ && resp::Is(args[0], "quit")) dispatcher_.connection_tracker().OnQuit();
@@ -441,16 +464,23 @@ void Session::Step(bool news) {
     context_.switchboard.LookAgain(id_);
   }
   closing_ |= dispatcher_.card().killed() || dispatcher_.client().quit;
+  if (dismissed_at_) {
+    closing_ |= StayIsOver();
+    context_.switchboard.LookAgain(id_);
+  }
   if (destination_) PrepareMove();
   if (closing_) {
     // Input that reaches a closed socket makes the kernel throw away the replies that it still holds.
+    // What a Unix socket has sent is safe at its other end, though it counts as undelivered until it is read.
+    const bool need_not_wait = dismissed_at_ ? stream_->remote().port == 0 : !dispatcher_.has_permit();
     if (idle() && !connection_tracker.AwaitsReset() &&
-        ((input_ended_ && connection_tracker.settled()) || !dispatcher_.has_permit() || stream_->delivered()))
+        ((input_ended_ && connection_tracker.settled()) || need_not_wait || stream_->delivered()))
       Detach();
   } else if (releasing() && (dropping_ ? idle() : !owes_replies()) && dispatcher_.ReadyToLeave() &&
              dispatcher_.card().Depart()) {
     connection_tracker.ForgetIfRested({.answered = true, .consumed = true});
     ConnectionState state = dispatcher_.Export();
+    state.trail->carried_bytes += received_ - consumed_;
     (*heir_)(LetGo(), std::move(state));
   } else if (destination_ && dispatcher_.idle() && (draining_since_ || consumed_ == received_) && CanMove()) {
     Move();

@@ -26,6 +26,10 @@ class Session final : StreamHandler {
   bool finished() const { return !stream_ && dispatcher_.idle(); }
   // `heir` gets the connection once it is idle, and must last until then.
   void Release(Heir& heir);
+  // For a gateway that stops. A library sends a whole pipeline again if any of it goes unanswered, and drops unread
+  // replies if a send fails. An empty socket does not show that a client has finished. So its commands are refused for
+  // a second, and the connection is then closed between two calls, if the client ever pauses.
+  void Dismiss();
   // These have it go to another thread, as soon as that is no more than a short pause to its client. The second does
   // nothing unless the client pipelines.
   void MoveTo(size_t thread);
@@ -66,9 +70,11 @@ class Session final : StreamHandler {
   // The rest of a refused command must be skipped by the process that has seen its start.
   bool releasing() const { return may_leave_ && !parser_.skipping(); }
   bool MustWait() {
+    if (dismissed_at_) return yields_;
     return yields_ || dispatcher_.AwaitsLogin() || dispatcher_.connection_tracker().Hesitates() ||
            dispatcher_.quarantine_check().Waits();
   }
+  bool StayIsOver() const;
   void YieldIfLong();
   bool HasRoom() const;
   bool OutputFull() const;
@@ -94,6 +100,7 @@ class Session final : StreamHandler {
   resp::AdmissionQueue::Queue queue_{context_.door};
   Heir* heir_ = nullptr;
   bool may_leave_ = false;
+  std::optional<Instant> dismissed_at_;
 
   std::optional<size_t> home_;  // None if it can't change threads.
   bool guest_ = false;

@@ -12,6 +12,7 @@
 #include "gateway/node_addresses.h"
 #include "gateway/positions.h"
 #include "gateway/quarantine/crash_search.h"
+#include "gateway/quarantine/remote_callers.h"
 #include "gateway/quarantine/sender_quarantine.h"
 #include "gateway/quarantine/socket_inspector.h"
 #include "gateway/thread_packer.h"
@@ -57,7 +58,9 @@ struct Shared {
   std::shared_ptr<SenderQuarantine> fences =
       std::make_shared<SenderQuarantine>();  // These two are set before any thread starts.
   std::shared_ptr<SocketInspector> socket_inspector = std::make_shared<SocketInspector>();
+  RemoteCallers remote_callers;
   resp::Activity activity;
+  std::atomic<size_t> mark_bytes = 0;  // In the RecentWrites of all connections.
   std::atomic<uint64_t> connections = 0;
   std::atomic<uint64_t> connections_received = 0;  // Also the id of the newest client.
   std::atomic<uint64_t> commands_received = 0;     // Each thread adds its own ten times a second.

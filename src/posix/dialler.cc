@@ -23,7 +23,7 @@ Result<Fd> MakeSocket(const Endpoint& endpoint) {
   set(SOL_SOCKET, SO_REUSEADDR, 1);
   // Frees the connections of clients whose machines vanished, within five minutes.
   set(SOL_SOCKET, SO_KEEPALIVE, 1);
-  set(IPPROTO_TCP, TCP_KEEPIDLE, 120);
+  set(IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
   set(IPPROTO_TCP, TCP_KEEPINTVL, 20);
   return fd;
 }

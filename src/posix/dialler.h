@@ -11,6 +11,9 @@
 
 namespace tercet::posix {
 
+// So long is a TCP connection silent before the kernel probes its other end.
+inline constexpr int kKeepaliveIdleSeconds = 120;
+
 // Connects to the first of a host's addresses that accepts. One that is silent does not hold up the next.
 // Create it with make_shared; destroying it gives up.
 class Dialler final : public std::enable_shared_from_this<Dialler> {

@@ -426,6 +426,19 @@ TEST(Checker, OnlyARemoteClientsFenceCoversWhatItWroteBeforeALongPause) {
   EXPECT_TRUE(passes(16'000, true));
 }
 
+TEST(Checker, AWriteOfAMinuteAgoExcusesOnlyTheRefusalOfAnEqualOne) {
+  const auto passes = [](int64_t lost, const char* value) {
+    History history = {Set(1, 2, "a").Sent(1)};
+    for (int64_t at = 1000; at < lost; at += 1000) history.push_back(Get(at, at + 1, "a").Sent(at));
+    history.push_back(Get(lost, lost + 1, kAbsent).Sent(lost).Refused("ABANDONED").Uncertain());
+    history.push_back(Set(lost + 2, lost + 3, value).Refused("FENCED"));
+    return Check(history, {.gateway_deadline = 10s}).ok();
+  };
+  EXPECT_TRUE(passes(50'000, "a"));
+  EXPECT_FALSE(passes(50'000, "b"));
+  EXPECT_FALSE(passes(70'000, "a"));
+}
+
 TEST(Checker, AnExpiredKeyKeepsItsVersion) {
   Op set = SetIf(10, 20, Kind::kSetIfNewer, "a", true, 7);
   set.ttl_ms = 100;

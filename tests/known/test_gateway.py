@@ -51,15 +51,15 @@ def test_a_late_transaction_does_not_run_without_its_watch_though_another_was_re
 
 
 @known("FN1", seconds=10)
-def test_a_call_that_times_out_does_not_fence_the_keys_of_the_one_before_it(tmp_path):
+def test_a_call_that_times_out_does_not_fence_the_writes_of_the_one_before_it(tmp_path):
     """The library gives no name, so the two may be pieces of one pipeline."""
     with Cluster(tmp_path / "cluster", **SHAPE) as cluster:
         client = Client((cluster.host, cluster.port))
-        assert client.ask("SET earlier 1") == "+OK"
+        assert client.ask("INCR earlier") == ":1"
         client.send("INCR last\r\n")
         time.sleep(0.3)
         client.close()
-        promised(Client((cluster.host, cluster.port)).ask("DEL earlier") == ":1", "a key was fenced with no doubt")
+        promised(Client((cluster.host, cluster.port)).ask("INCR earlier") == ":2", "a write was fenced with no doubt")
 
 
 @known("FN2", seconds=10)

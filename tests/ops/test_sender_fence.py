@@ -8,12 +8,13 @@ import struct
 import subprocess
 import sys
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
 import redis
 
-from ops.gateways import SHAPE, Client, by_hand, freeze
+from ops.gateways import SHAPE, Client, await_end, by_hand, freeze, on_another_machine, open_to_other_machines
 from support.cluster import Cluster, wait_until
 from support.isolated import IsolatedCluster
 
@@ -64,7 +65,24 @@ def test_a_repeat_is_refused_though_it_races_the_hang_up_to_another_thread(gatew
 
 
 @WAYS
-@pytest.mark.parametrize("end", ["close", "half close", "reset", "nameless reset", "quit"])
+def test_so_is_one_that_follows_a_hang_up_at_once_as_the_first_write_of_its_connection(gateway, way):
+    repeats = [connect(gateway, way) for _ in range(200)]
+    for number, repeat in enumerate(repeats):
+        key, first = f"prompt-{way}-{number}", connect(gateway, way)
+        assert first.ask("CLIENT SETINFO LIB-NAME hasty") == "+OK"
+        first.send(f"INCR {key}\r\n")
+        if number % 4 < 2:
+            first.socket.recv(1, socket.MSG_PEEK)
+        if number % 3 == 0:
+            first.socket.shutdown(socket.SHUT_RDWR)
+        first.close()
+        repeat.send(f"INCR {key}\r\n")
+    assert all(repeat.line() for repeat in repeats)
+    assert {repeats[0].ask(f"GET prompt-{way}-{number}") for number in range(200)} <= {"1", "$-1"}
+
+
+@WAYS
+@pytest.mark.parametrize("end", ["close", "half close", "reset", "quit"])
 def test_a_client_that_reads_its_replies_is_not_fenced(gateway, way, end):
     for count in range(1, 21):
         client = connect(gateway, way)
@@ -74,11 +92,37 @@ def test_a_client_that_reads_its_replies_is_not_fenced(gateway, way, end):
         assert client.line() == f":{count}"
         if end == "reset":  # As Jedis closes.
             assert client.ask("CLIENT SETINFO LIB-NAME jedis") == "+OK"
-        if end.endswith("reset"):
             client.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
         if end == "quit":
             client.send("QUIT\r\n")
         client.close()
+
+
+@WAYS
+def test_a_client_with_no_name_that_reads_its_reply_and_resets_is_not_fenced(gateway, way):
+    """As Jedis closes before version 5. One that a busy machine keeps from its reply passes for having left it."""
+    for number in range(20):
+        client, began = connect(gateway, way), time.monotonic()
+        assert client.ask(f"INCR reset-{way}-{number}") == ":1"
+        was_prompt = time.monotonic() - began < 0.015
+        client.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        client.close()
+        was_prompt &= time.monotonic() - began < 0.05
+        assert connect(gateway, way).ask(f"INCR reset-{way}-{number}") == ":2" or (way == "port" and not was_prompt)
+
+
+@WAYS
+def test_one_that_leaves_its_reply_unread_for_a_short_timeout_is_fenced(gateway, way):
+    """On a busy machine the gateway may have no time to see that."""
+    def is_fenced(key):
+        client = connect(gateway, way)
+        client.send(f"INCR {key}\r\n")
+        client.socket.recv(1, socket.MSG_PEEK)
+        time.sleep(0.05)
+        client.close()
+        return connect(gateway, way).ask(f"INCR {key}") != ":2"
+
+    assert sum(is_fenced(f"unread-{way}-{number}") for number in range(10)) >= 5
 
 
 @WAYS
@@ -88,15 +132,15 @@ def test_a_client_that_has_sent_quit_is_not_fenced(gateway, way):
 
 
 @WAYS
-def test_a_client_that_cancels_its_call_is_not_fenced(gateway, way):
+def test_a_client_that_cancels_its_call_is_not_fenced_on_connections_that_have_written(gateway, way):
     """On a busy machine the gateway may see a hang-up too late, and must then take it for a timeout."""
     def is_fenced(key):
-        client = connect(gateway, way)
-        assert client.ask("PING") == "+PONG"
+        client, pooled = connect(gateway, way), connect(gateway, way)
+        assert client.ask("PING") == "+PONG" and pooled.ask(f"INCR {key}-earlier") == ":1"
         client.send(f"INCR {key}\r\n")
         client.socket.recv(1, socket.MSG_PEEK)
         client.close()
-        return connect(gateway, way).ask(f"INCR {key}") != ":2"
+        return pooled.ask(f"INCR {key}") != ":2"
 
     assert sum(is_fenced(f"cancelled-{way}-{number}") for number in range(40)) < 10
 
@@ -108,6 +152,92 @@ def test_only_the_keys_of_the_unfinished_call_are_fenced(gateway, way):
     hang_up_on_reply(client, f"INCR {tag}last")
     replies = [connect(gateway, way).ask(f"INCR {tag}{key}")[:10] for key in ("earlier", "other", "last")]
     assert replies == [":2", ":1", "-UNCERTAIN"]
+
+
+def test_a_call_that_times_out_does_not_fence_other_writes_to_the_keys_of_the_one_before_it(gateway):
+    client = connect(gateway)
+    assert client.ask("SET earlier 1") == "+OK"
+    hang_up_on_reply(client, "INCR last")
+    assert connect(gateway).ask("DEL earlier") == ":1"
+
+
+@WAYS
+def test_a_load_that_closes_its_sending_side_while_the_gateway_is_behind_stops_no_other_write(gateway, way):
+    load, other, pair = connect(gateway, way), connect(gateway, way), f"INCR {way}\r\nGET {way}\r\n"
+    load.send(pair * 12_000)
+    time.sleep(0.6)
+    load.send(pair)
+    load.socket.shutdown(socket.SHUT_WR)
+    assert {other.ask(f"SET beside-load-{number} 1") for number in range(5)} == {"+OK"}
+    assert load.input.read().endswith(b"\r\n12001\r\n")
+
+
+def test_reloads_do_not_widen_a_fence_to_other_users(gateway):
+    client = connect(gateway)
+    assert client.ask("INCR reloaded") == ":1"
+    for _ in range(2):
+        assert gateway.start()[0] == 0
+        await_end(gateway.pids[-2])
+    hang_up_on_reply(client, "INCR reloaded")
+    other = connect(gateway)
+    assert other.ask("AUTH billing billing-password") == "+OK" and other.ask("INCR reloaded") == ":3"
+    assert connect(gateway).ask("INCR reloaded").startswith("-UNCERTAIN")
+
+
+def test_a_revoked_login_fences_its_last_call_and_no_other_user(tmp_path):
+    """redis-py takes that error for a broken connection, and repeats its pipeline once it can log in again."""
+    def put_users(text):
+        (tmp_path / "users.new").touch(0o600)
+        (tmp_path / "users.new").write_text(text)
+        (tmp_path / "users.new").rename(tmp_path / "users")
+
+    put_users(USERS)
+    with Cluster(tmp_path / "cluster", **SHAPE, **{"users-file": tmp_path / "users"}) as cluster:
+        revoked, other, again = (Client((cluster.host, cluster.port)) for _ in range(3))
+        assert revoked.ask("AUTH billing billing-password") == "+OK" and revoked.ask("INCR n") == ":1"
+        put_users(USERS.replace("billing-password", "rotated"))
+        with suppress(OSError):
+            wait_until(lambda: revoked.ask("INCR n").split(" ")[0] in ("", "-NOAUTH", "-WRONGPASS"), what="the end")
+        revoked.close()
+        wait_until(lambda: again.ask("AUTH billing rotated") == "+OK", what="the new password")
+        assert again.ask("INCR n").startswith("-UNCERTAIN") and other.ask("INCR n").startswith(":")
+
+
+def test_a_connection_that_only_its_client_has_lost_has_no_sequel_on_the_next(tmp_path):
+    """A firewall forgets it. One that is only idle answers the gateway's probe, and costs the next nothing."""
+    script = """
+import socket, subprocess, sys, time
+
+def connect():
+    client = socket.create_connection(("10.9.9.1", int(sys.argv[1])))
+    return client, ask(client, "AUTH meter-password")
+
+def ask(client, *commands):
+    for command in commands:
+        client.sendall(command.encode() + b"\\r\\n")
+        reply = client.recv(999).decode().split()[0]
+    return reply
+
+def forget(client, hook="input"):
+    subprocess.run(["nft", f"add table ip wall; add chain ip wall {hook} {{ type filter hook {hook} priority 0; }}; "
+                    f"add rule ip wall {hook} tcp {'dport' if hook == 'input' else 'sport'} "
+                    f"{client.getsockname()[1]} {'' if hook == 'input' else 'quota over 70 bytes'} drop"], check=True)
+
+(watcher, _), (counter, _) = connect(), connect()
+ask(watcher, "WATCH k")
+print(ask(connect()[0], "MULTI", "SET k 1", "EXEC"))
+forget(watcher)
+time.sleep(0.05)
+print(ask(connect()[0], "MULTI", "SET k 2", "EXEC"))
+forget(counter)
+forget(counter, "output")  # After one packet.
+counter.sendall(b"INCR n\\r\\n")
+time.sleep(0.05)
+print(ask(connect()[0], "INCR n"))
+"""
+    with open_to_other_machines(tmp_path) as (cluster, port, launch):
+        replies = on_another_machine(cluster, launch(), sys.executable, "-c", script, port).communicate()[0].split()
+        assert replies == ["*1", "-UNCERTAIN", "-UNCERTAIN"]
 
 
 @WAYS
@@ -146,6 +276,15 @@ def test_a_transaction_that_names_none_of_its_watched_keys_does_not_run_without_
     again = connect(gateway)
     replies = [again.ask(command) for command in ("AUTH billing billing-password", "MULTI", "SET {k}data 1", "EXEC")]
     assert replies[-1].startswith("-UNCERTAIN")
+
+
+def test_nor_does_one_that_writes_a_watched_key_right_after_a_proxy_has_closed_in_order(gateway):
+    for number in range(20):
+        watcher, again = connect(gateway, "socket"), connect(gateway, "socket")
+        assert watcher.ask(f"WATCH proxied-watch-{number}") == "+OK" and again.ask("PING") == "+PONG"
+        watcher.close()
+        again.send(f"MULTI\r\nSET proxied-watch-{number} 1\r\nEXEC\r\n")
+        assert [again.line() for _ in range(3)][-1].startswith("-UNCERTAIN")
 
 
 def test_status_and_the_metrics_name_the_sender_whose_writes_are_fenced(tmp_path):

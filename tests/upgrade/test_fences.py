@@ -1,4 +1,4 @@
-"""Gateways of this release and of 0.5.0 take over from each other, and obey each other's fences."""
+"""Gateways of this release and of earlier ones take over from each other, and obey each other's fences."""
 
 import time
 
@@ -11,8 +11,9 @@ from upgrade.rolling import program_of
 
 
 @pytest.mark.parametrize("way", ["forward", "back"])
-def test_a_reload_between_the_releases_loses_no_fence(tmp_path, way):
-    old = program_of("0.5.0")
+@pytest.mark.parametrize("release", ["0.5.0", "0.6.0"])
+def test_a_reload_between_the_releases_loses_no_fence(tmp_path, release, way):
+    old = program_of(release)
     first, second = (old, TERCET) if way == "forward" else (TERCET, old)
     cluster = Cluster(tmp_path / "cluster", **SHAPE)
     try:

@@ -1,6 +1,7 @@
 // A connection to a gateway ends in the middle of a call, a watch or a transaction, and no sequel of it runs alone.
 
 #include "base/slot.h"
+#include "gateway/stalls.h"
 #include "whole/harness/gateway_script.h"
 
 namespace tercet::whole::gateway_lost_connection_test {
@@ -50,7 +51,7 @@ TEST_F(GatewayLosesAConnection, RefusedWritesNeverRenewAFence) {
   EXPECT_EQ(gateway.counter("gateway.sender_fenced"), 2) << "the second write that ran came after the first fence";
 }
 
-// Each request raises two counters, and is cancelled with a reset as soon as one of them is refused.
+// Each request raises two counters. As soon as one is refused, the other is cancelled with a reset if it is under way.
 TEST_F(GatewayLosesAConnection, CancellationsThatRefusalsCauseDoNotKeepFencesAlive) {
   sim::Host& remote = world.AddHost("remote");
   Runtime& runtime = remote.Boot();
@@ -61,18 +62,25 @@ TEST_F(GatewayLosesAConnection, CancellationsThatRefusalsCauseDoNotKeepFencesAli
     PlainClient b(cluster, runtime, gateway.address());
     a.Send({"INCR", "a"});
     b.Send({"INCR", "b"});
-    const bool both = a.Next().starts_with(":") & b.Next().starts_with(":");
-    if (!both) world.ResetConnections(remote, gateway.host());
+    world.RunUntil([&] { return a.replies_waiting() + b.replies_waiting() > 0; }, 5s);
+    const auto [first, second] = a.replies_waiting() > 0 ? std::pair(&a, &b) : std::pair(&b, &a);
+    const bool first_served = first->Next().starts_with(":");
+    if (!first_served && second->replies_waiting() == 0) {
+      first->Close();
+      world.RunFor(1ms);
+      world.ResetConnections(remote, gateway.host());
+    }
+    const bool both = first_served && second->Next().starts_with(":");
     world.RunFor(50ms);
     return both;
   };
   ASSERT_FALSE(served());
-  for (const Instant end = world.Now() + 20s; !served();) ASSERT_LT(world.Now(), end);
+  for (const Instant end = world.Now() + 6s; !served();) ASSERT_LT(world.Now(), end);
 }
 
 TEST_F(GatewayLosesAConnection, CallsThatTimeOutWithNoOutageKeepAFenceForAMinuteAtMost) {
   gateway::SenderQuarantine& fences = *gateway.shared().fences;
-  fences.Raise({.written = {SlotOf("n")}}, gateway.runtime().Now());
+  fences.Raise({}, {.slots = {SlotOf("n")}}, gateway.runtime().Now());
   for (int second = 0; second < 62; ++second, world.RunFor(1s)) {
     fences.Restart({.began = gateway.runtime().Now()}, gateway.runtime().Now());
     if (second != 50) continue;
@@ -81,14 +89,52 @@ TEST_F(GatewayLosesAConnection, CallsThatTimeOutWithNoOutageKeepAFenceForAMinute
   EXPECT_EQ(app.Call({"INCR", "n"}), ":1");
 }
 
-TEST_F(GatewayLosesAConnection, AnOrderlyCloseFencesNeitherAWatchNorAMulti) {
+TEST_F(GatewayLosesAConnection, AnOrderlyCloseFencesOnlyUnwatchedTransactionsThatWriteAWatchedKey) {
   ASSERT_EQ(app.Call({"WATCH", "{k}"}), "OK");
   ASSERT_EQ(app.Call({"MULTI"}), "OK");
   world.RunFor(1s);
   app.Close();
   world.RunFor(10ms);
   PlainClient next(cluster, gateway);
+  EXPECT_EQ(Transact(next, "{k}other"), "[OK]");
+  EXPECT_EQ(next.Call({"SET", "{k}", "plain"}), "OK");
+  ASSERT_EQ(next.Call({"WATCH", "{k}"}), "OK");
   EXPECT_EQ(Transact(next), "[OK]");
+  EXPECT_THAT(Transact(next), StartsWith("-UNCERTAIN"));
+}
+
+TEST_F(GatewayLosesAConnection, TheRestOfAMultiThatAProxyClosedInOrderDoesNotRunAlone) {
+  app.Call({"MULTI"});
+  ASSERT_EQ(app.Call({"DECRBY", "{k}from", "5"}), "QUEUED");
+  world.RunFor(1s);
+  app.Close();
+  world.RunFor(10ms);
+  PlainClient whole(cluster, gateway);
+  EXPECT_EQ(Transact(whole), "[OK]");
+  EXPECT_THAT(PlainClient(cluster, gateway).Call({"INCRBY", "{k}to", "5"}), StartsWith("-UNCERTAIN"));
+}
+
+TEST_F(GatewayLosesAConnection, ACrowdOfUnusedWatchesNeverWidensAFence) {
+  PlainClient lasting(cluster, gateway);
+  ASSERT_EQ(lasting.Call({"PING"}), "PONG");
+  for (uint64_t i = 0; i < 2000; ++i, world.RunFor(20ms)) {
+    gateway.shared().fences->Raise(
+        {.sender = {.program = i + 1},
+         .unfinished = {.watched_slot = SlotOf("k"), .watched = {gateway::HashOfKey("{k}a")}}},
+        {}, gateway.runtime().Now(), gateway::SenderQuarantine::Ending::kLenient);
+  }
+  EXPECT_EQ(Transact(lasting), "[OK]");
+}
+
+TEST_F(GatewayLosesAConnection, EveryResetOfABusyConnectionRaisesAFence) {
+  sim::Host& remote = world.AddHost("remote");
+  Runtime& runtime = remote.Boot();
+  ASSERT_EQ(app.Call({"INCR", "pooled"}), ":1");
+  for (int reset = 0; reset < 6; ++reset, world.RunFor(6s)) {
+    const auto count = [](int number) { return probe::Command{"INCR", std::to_string(number)}; };
+    Reset(runtime, remote, {{"CLIENT", "SETINFO", "LIB-NAME", "ioredis"}, count(reset - 1), count(reset)}, 20ms);
+    EXPECT_THAT(app.Call(count(reset)), StartsWith("-UNCERTAIN")) << reset;
+  }
 }
 
 TEST_F(GatewayLosesAConnection, ALostWatchRefusesTransactionsOfItsSlotThoughTheyDoNotNameItsKey) {
@@ -121,19 +167,39 @@ TEST_F(GatewayLosesAConnection, AClientThatHadItsRepliesIsNotFenced) {
   for (int i = 1; i <= 20; ++i) ASSERT_EQ(PlainClient(cluster, gateway).Call({"INCR", "n"}), ":" + std::to_string(i));
 }
 
-TEST_F(GatewayLosesAConnection, SlowCallsLengthenItsFenceOnlyByTheTimeThatTheyTake) {
-  PlainClient next(cluster, gateway);
-  ASSERT_EQ(app.Call({"INCR", "n"}), ":1");
-  world.SlowLink(gateway.host(), cluster.host(cluster.OwnerOf("n")), {.delay = 300ms});
-  app.Send({"INCR", "n"});
-  world.RunFor(500ms);
-  app.Close();
-  const Instant lost = world.Now();
-  for (world.RunFor(1s); next.Call({"INCR", "n"}).starts_with("-UNCERTAIN"); world.RunFor(1s)) {
-    ASSERT_EQ(next.Call({"GET", "n"}), "2");
-    ASSERT_LT(world.Now() - lost, 2 * gateway::SenderQuarantine::kLength);
+class GatewayLosesASlowCall : public GatewayLosesAConnection {
+ protected:
+  void SetUp() override {
+    GatewayLosesAConnection::SetUp();
+    ASSERT_EQ(app.Call({"INCR", "n"}), ":1");
+    world.SlowLink(gateway.host(), cluster.host(cluster.OwnerOf("n")), {.delay = 300ms});
+    app.Send({"INCR", "n"});
+    world.RunFor(500ms);
+    app.Close();
+    lost = world.Now();
   }
-  EXPECT_GT(world.Now() - lost, 13s);
+
+  Instant lost;
+};
+
+TEST_F(GatewayLosesASlowCall, SlowCallsBehindAWatchLengthenItsFenceOnlyByTheTimeThatTheyTake) {
+  PlainClient next(cluster, gateway);
+  ASSERT_EQ(next.Call({"WATCH", "n"}), "OK");
+  for (world.RunFor(1s); world.Now() - lost < 12s; world.RunFor(1s)) ASSERT_EQ(next.Call({"GET", "n"}), "2");
+  EXPECT_THAT(next.Call({"INCR", "n"}), StartsWith("-UNCERTAIN"));
+  world.RunFor(lost + 17s - world.Now());
+  EXPECT_EQ(next.Call({"INCR", "n"}), ":3");
+}
+
+TEST_F(GatewayLosesASlowCall, OtherSlowCallsDoNotLengthenIt) {
+  PlainClient next(cluster, gateway);
+  PlainClient reader(cluster, gateway);
+  for (world.RunFor(1s); next.Call({"INCR", "n"}).starts_with("-UNCERTAIN");) {
+    ASSERT_LT(world.Now() - lost, 11s);
+    reader.Send({"GET", "n"});
+    ASSERT_EQ(next.Call({"GET", "n"}), "2");
+  }
+  EXPECT_GT(world.Now() - lost, 10s);
 }
 
 TEST_F(GatewayLosesAConnection, AResetFencesAClientWithNoNameHoweverSoonOrLateItComes) {
@@ -173,7 +239,8 @@ TEST_F(GatewayLosesAConnection, ALostWatchIsRememberedThroughACrowdOfDoubtsAndAn
   world.RunFor(12s);
   for (uint64_t client = 1000; client < 2000; ++client) fences.PostDoubt({.host = 2}, client, gateway.runtime().Now());
   for (int i = 0; i < 300; ++i, world.RunFor(1s))
-    fences.Raise({.sender = {.host = 2}, .unfinished = {.watched_slot = 1, .multi_slot = 1}}, gateway.runtime().Now());
+    fences.Raise({.sender = {.host = 2}, .unfinished = {.watched_slot = 1, .multi_slot = 1}}, {},
+                 gateway.runtime().Now());
   EXPECT_THAT(Transact(next), StartsWith("-UNCERTAIN"));
   EXPECT_EQ(next.Call({"GET", "{k}"}), "(nil)");
 }
@@ -184,7 +251,7 @@ TEST_F(GatewayLosesAConnection, ALostWatchIsRememberedHoweverManyProgramsLoseCon
   PlainClient next(cluster, gateway);
   world.RunFor(12s);
   for (uint64_t program = 1; program <= 1200; ++program, world.RunFor(25ms)) {
-    gateway.shared().fences->Raise({.sender = {.host = 2, .program = program}, .unfinished = {.watched_slot = 1}},
+    gateway.shared().fences->Raise({.sender = {.host = 2, .program = program}, .unfinished = {.watched_slot = 1}}, {},
                                    gateway.runtime().Now());
   }
   EXPECT_THAT(Transact(next), StartsWith("-UNCERTAIN"));
@@ -194,7 +261,7 @@ TEST_F(GatewayLosesAConnection, ALostWatchIsRememberedHoweverManyProgramsLoseCon
 TEST_F(GatewayLosesAConnection, TheMemoryOfOneUsersManyProgramsRefusesNoOtherUser) {
   for (uint64_t program = 1; program <= 1200; ++program, world.RunFor(25ms)) {
     gateway.shared().fences->Raise(
-        {.sender = {.user = 2, .program = program}, .unfinished = {.watched_slot = SlotOf("k")}},
+        {.sender = {.user = 2, .program = program}, .unfinished = {.watched_slot = SlotOf("k")}}, {},
         gateway.runtime().Now());
   }
   EXPECT_THAT(Transact(app), StartsWith("["));
@@ -204,7 +271,7 @@ TEST_F(GatewayLosesAConnection, MoreProgramsThanTheFencesHavePlacesForShutOutOnl
   gateway::SenderQuarantine& fences = *gateway.shared().fences;
   const auto burst = [&](const std::string& key, auto sender_of) {
     for (uint64_t i = 1; i <= 1000; ++i)
-      fences.Raise({.sender = sender_of(i), .written = {SlotOf(key)}}, gateway.runtime().Now());
+      fences.Raise({.sender = sender_of(i)}, {.slots = {SlotOf(key)}}, gateway.runtime().Now());
   };
   burst("a", [](uint64_t i) { return gateway::Sender{.user = 2, .program = i}; });
   EXPECT_EQ(app.Call({"INCR", "a"}), ":1");
@@ -333,13 +400,13 @@ TEST_F(GatewayLosesAConnection, ATransactionThatOnlyReadsIsRefusedForALostWatchA
 
 TEST_F(GatewayLosesAConnection, ALoneFenceOfAnotherKindDoesNotMakeAFullTableFenceEverybody) {
   gateway::SenderQuarantine& fences = *gateway.shared().fences;
-  fences.Raise({.sender = {.user = 4}, .unfinished = {.multi_slot = 1}}, gateway.runtime().Now());
+  fences.Raise({.sender = {.user = 4}, .unfinished = {.multi_slot = 1}}, {}, gateway.runtime().Now());
   for (uint64_t program = 1; program <= 600; ++program, world.RunFor(50ms)) {
-    fences.Raise({.sender = {.user = 2, .program = program}, .unfinished = {.watched_slot = SlotOf("k")}},
+    fences.Raise({.sender = {.user = 2, .program = program}, .unfinished = {.watched_slot = SlotOf("k")}}, {},
                  gateway.runtime().Now());
   }
   world.RunFor(12s);
-  fences.Raise({.sender = {.user = 2, .program = 1000}, .unfinished = {.watched_slot = SlotOf("k")}},
+  fences.Raise({.sender = {.user = 2, .program = 1000}, .unfinished = {.watched_slot = SlotOf("k")}}, {},
                gateway.runtime().Now());
   PlainClient next(cluster, gateway);
   EXPECT_EQ(Transact(next), "[OK]");
@@ -368,6 +435,26 @@ TEST_F(GatewayLosesAConnection, AThreadThatIsSlowToLookAtAStalledClientOnlyDelay
   EXPECT_EQ(app.Next(5s), "(no reply)");
   doubt.answered = fences.questions();
   EXPECT_EQ(app.Next(), ":1");
+}
+
+TEST_F(GatewayLosesAConnection, AThreadThatNeverLooksIsAnOverloadAndNoLostConnection) {
+  gateway::SenderQuarantine& fences = *gateway.shared().fences;
+  gateway::SenderQuarantine::Fence& doubt = *fences.PostDoubt({}, 1000, gateway.runtime().Now());
+  doubt.has_input = true;
+  doubt.answered = fences.Ask();
+  app.Send({"INCR", "n"});
+  for (int second = 0; second < 11; ++second, world.RunFor(1s)) fences.Renew(doubt, 1000, gateway.runtime().Now());
+  EXPECT_THAT(app.Next(), StartsWith("-OVERLOADED"));
+}
+
+// A thread that has stood still runs no write of a client that has hung up meanwhile.
+TEST(GatewayStalls, AStutterAsAThreadWakesDoesNotHideHowLongItHadStoodStill) {
+  gateway::Stalls stalls(Instant(1s));
+  stalls.OnTick(Instant(6s));
+  stalls.OnTick(Instant(6400ms));
+  EXPECT_EQ(stalls.Latest(Instant(6450ms)), 5s);
+  for (Instant now(6500ms); now <= Instant(7500ms); now += 100ms) stalls.OnTick(now);
+  EXPECT_EQ(stalls.Latest(Instant(7500ms)), Duration());
 }
 
 TEST_F(GatewayLosesAConnection, ATransactionWithNoKeyIsRefusedOnceAndHidesNoLostWatch) {

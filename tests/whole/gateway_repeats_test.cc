@@ -184,20 +184,92 @@ TEST_F(GatewayRepeats, NorIsAPipelineThatWasAnsweredLongBeforeAPieceOfTheStalled
   EXPECT_EQ(other.Call(large), "OK");
 }
 
-TEST_F(GatewayRepeats, ARepeatMayHaveOtherBytesAndComeMoreThanOnce) {
-  GiveUpOn({{"INCR", healthy}, {"INCR", held}, {"INCR", healthy}});
-  EXPECT_THAT(other.Call({"INCRBY", healthy, "1"}), StartsWith("-UNCERTAIN"));
-  EXPECT_THAT(PlainClient(cluster, gateway).Call({"INCR", healthy}), StartsWith("-UNCERTAIN"));
-  EXPECT_EQ(other.Call({"GET", healthy}), "2");
+TEST_F(GatewayRepeats, ACheckAndSetMayComeAgainWithOtherBytesAndMoreThanOnce) {
+  const auto check_and_set = [&](const std::string& value) {
+    return Pipeline{{"WATCH", healthy}, {"MULTI"}, {"SET", healthy + value, value}, {"EXEC"}};
+  };
+  Pipeline first = check_and_set("5");
+  first.push_back({"GET", held});
+  GiveUpOn(first);
+  for (const char* value : {"10", "15"}) {
+    PlainClient again(cluster, gateway);
+    Send(again, check_and_set(value));
+    EXPECT_THAT(Replies(again, 4).back(), StartsWith("-UNCERTAIN"));
+  }
+  EXPECT_EQ(other.Call({"MGET", healthy + "5", healthy + "10", healthy + "15"}), "[5, (nil), (nil)]");
 }
 
-TEST_F(GatewayRepeats, OnlyTheKeysOfTheUnfinishedCallAreFenced) {
+TEST_F(GatewayRepeats, OnlyTheWritesOfTheUnfinishedCallAreFenced) {
   NameLibrary("redis-py");
   ASSERT_EQ(app.Call({"INCR", healthy + "earlier"}), ":1");
-  GiveUpOn({{"MSET", healthy + "a", "1", healthy + "b", "1"}, {"GET", healthy + "read"}, {"GET", held}});
+  const probe::Command lost = {"MSET", healthy + "a", "1", healthy + "b", "1"};
+  GiveUpOn({lost, {"GET", healthy + "read"}, {"GET", held}});
   EXPECT_EQ(other.Call({"INCR", healthy + "earlier"}), ":2");
   EXPECT_EQ(other.Call({"INCR", healthy + "read"}), ":1");
-  EXPECT_THAT(other.Call({"DEL", healthy + "c", healthy + "b"}), StartsWith("-UNCERTAIN"));
+  EXPECT_EQ(other.Call({"MSET", healthy + "a", "1", healthy + "b", "2"}), "OK");
+  EXPECT_THAT(other.Call(lost), StartsWith("-UNCERTAIN"));
+}
+
+TEST_F(GatewayRepeats, AVersionedWriteIsFencedOnlyIfItsCallWentOnToClearTheVersion) {
+  const auto versioned = [&](const char* key, const char* version = "7") {
+    return probe::Command{"SET", healthy + key, "old", "IFNEWER", version};
+  };
+  GiveUpOn({versioned("a"), versioned("b"), {"SET", healthy + "a", "reset"}, {"GET", held}});
+  EXPECT_EQ(other.Call(versioned("b")), "(nil)");
+  EXPECT_THAT(other.Call(versioned("a")), StartsWith("-UNCERTAIN"));
+  EXPECT_EQ(other.Call({"GET", healthy + "a"}), "reset");
+  EXPECT_EQ(PlainClient(cluster, gateway).Call(versioned("a", "8")), "OK");
+}
+
+TEST_F(GatewayRepeats, TheEndOfATransactionThatNeverLeftDoesNotRunAlone) {
+  const Pipeline transaction = {{"MULTI"}, {"INCR", "{held}a"}, {"INCR", "{held}b"}, {"EXEC"}};
+  GiveUpOn(transaction);
+  EXPECT_THAT(other.Call(transaction[2]), StartsWith("-UNCERTAIN"));
+  PlainClient again(cluster, gateway);
+  Send(again, transaction);
+  EndOutage();
+  EXPECT_EQ(Replies(again, 4).back(), "[:1, :1]");
+}
+
+TEST_F(GatewayRepeats, APipelineThatTakesHalfAMinuteToArriveIsKnownFromItsStartToItsEnd) {
+  NameLibrary("redis-py");
+  const auto trickle = [&](PlainClient& client) {
+    for (int i = 0; i < 15'000; ++i) {
+      client.Send({"INCR", healthy + std::to_string(i)});
+      if (i % 100 == 99) world.RunFor(200ms);
+    }
+  };
+  trickle(app);
+  GiveUpOn({{"GET", held}});
+  trickle(other);
+  EXPECT_EQ(std::ranges::count_if(Replies(other, 15'000), testing::Matches(StartsWith("-UNCERTAIN"))), 15'000);
+}
+
+TEST_F(GatewayRepeats, AClientThatNeverBacksOffIsRefusedForTenSeconds) {
+  const Pipeline pipeline(100, {"INCR", healthy});
+  Send(app, pipeline);
+  GiveUpOn({{"GET", held}});
+  const Instant lost = world.Now();
+  do {
+    Send(other, pipeline);
+    world.RunFor(20ms);
+    ASSERT_LT(world.Now() - lost, 11s);
+  } while (Replies(other, pipeline.size()).back().starts_with('-'));
+  EXPECT_GT(world.Now() - lost, 10s);
+}
+
+TEST_F(GatewayRepeats, ReloadsDoNotMakeAWriteYounger) {
+  NameLibrary("ioredis");
+  ASSERT_EQ(app.Call({"INCR", healthy}), ":1");
+  for (int second = 0; second < 8; ++second) {
+    gateway.Restart();
+    world.RunFor(1s);
+    ASSERT_EQ(app.Call({"INCR", healthy + std::to_string(second)}), ":1");
+  }
+  world.ResetConnections(gateway.host(), gateway.host());
+  world.RunFor(10ms);
+  EXPECT_EQ(PlainClient(cluster, gateway).Call({"INCR", healthy}), ":2");
+  EXPECT_THAT(PlainClient(cluster, gateway).Call({"INCR", healthy + "7"}), StartsWith("-UNCERTAIN"));
 }
 
 TEST_F(GatewayRepeats, ACallThatOnlyReadFencesNothing) {
@@ -220,36 +292,61 @@ TEST_F(GatewayRepeats, SmallPiecesBetweenLargeOnesBelongToThePipelineOfALibraryT
 
 TEST_F(GatewayRepeats, ManyWritesToAFewKeysDoNotFenceTheirSlot) {
   Pipeline pipeline;
-  for (size_t i = 0; i < 2 * gateway::kMostKeys; ++i) pipeline.push_back({"INCR", healthy + std::to_string(i % 100)});
+  for (size_t i = 0; i < 1024; ++i) pipeline.push_back({"INCR", healthy + std::to_string(i % 100)});
   pipeline.push_back({"GET", held});
   GiveUpOn(pipeline);
   EXPECT_EQ(other.Call({"INCR", healthy + "other"}), ":1");
   EXPECT_THAT(other.Call(pipeline.front()), StartsWith("-UNCERTAIN"));
 }
 
-TEST_F(GatewayRepeats, TheSlotsAreFencedOfKeysThatAreTooManyToKeep) {
+TEST_F(GatewayRepeats, ALongCallFencesNoOtherWriteOfItsSlot) {
   Pipeline pipeline;
-  for (size_t i = 0; i <= gateway::kMostKeys; ++i) pipeline.push_back({"INCR", healthy + std::to_string(i)});
-  pipeline.push_back({"GET", held});
-  GiveUpOn(pipeline);
-  pipeline.pop_back();
+  for (size_t i = 0; i < 20'000; ++i) pipeline.push_back({"INCR", healthy + std::to_string(i)});
+  Send(app, pipeline);
+  GiveUpOn({{"GET", held}});
+  EXPECT_EQ(other.Call({"INCR", healthy + "other"}), ":1");
   for (const probe::Command& command : {pipeline.front(), pipeline.back()})
     EXPECT_THAT(PlainClient(cluster, gateway).Call(command), HasSubstr("may be a repeat"));
 }
 
-TEST_F(GatewayRepeats, AClientThatCancelsItsCallOrQuitsIsNotFenced) {
+TEST_F(GatewayRepeats, TheSlotsAreFencedOfWritesThatAreTooManyToKeep) {
+  GatewayHost small(cluster, {.memory_bytes = 2 * kMiB});
+  PlainClient lost(cluster, small);
+  Pipeline pipeline = {{"SET", healthy, "old", "IFNEWER", "7"}, {"SET", healthy, "reset"}};
+  for (size_t i = 0; i < 20'000; ++i) pipeline.push_back({"INCR", healthy + std::to_string(i)});
+  Send(lost, pipeline);
+  ASSERT_EQ(Replies(lost, pipeline.size()).back(), ":1");
+  lost.Send({"GET", held});
+  world.RunFor(1s);
+  EXPECT_LE(small.shared().mark_bytes, 2 * kMiB / 16);
+  lost.Close();
+  for (const probe::Command& command : {pipeline[0], pipeline[2], pipeline.back(), {"INCR", healthy + "other"}})
+    EXPECT_THAT(PlainClient(cluster, small).Call(command), HasSubstr("may be a repeat"));
+  EXPECT_EQ(small.shared().mark_bytes, 0U);
+}
+
+TEST_F(GatewayRepeats, AClientThatHangsUpAtOnceIsFencedOnlyInTheFirstCallOfAConnection) {
+  ASSERT_EQ(other.Call({"INCR", healthy}), ":1");
   Send(app, {{"INCR", healthy}, {"GET", held}});
-  world.RunFor(60ms);
+  world.RunFor(30ms);
   app.Close();
   world.RunFor(1ms);
+  PlainClient again(cluster, gateway);
+  ASSERT_EQ(again.Call({"CLIENT", "SETNAME", "again"}), "OK");
+  EXPECT_THAT(again.Call({"INCR", healthy}), StartsWith("-UNCERTAIN"));
+  EXPECT_EQ(other.Call({"INCR", healthy}), ":3");
+  EXPECT_EQ(PlainClient(cluster, gateway).Call({"INCR", healthy + "other"}), ":1");
+  world.RunFor(500ms);
+  EXPECT_EQ(again.Call({"INCR", healthy}), ":4");
+}
+
+TEST_F(GatewayRepeats, AClientThatQuitsIsNotFenced) {
+  GiveUpOn({{"INCR", healthy}, {"GET", held}, {"QUIT"}});
   EXPECT_EQ(other.Call({"INCR", healthy}), ":2");
-  Send(other, {{"INCR", healthy}, {"GET", held}, {"QUIT"}});
-  world.RunFor(1s);
-  other.Close();
-  EXPECT_EQ(PlainClient(cluster, gateway).Call({"INCR", healthy}), ":4");
 }
 
 TEST_F(GatewayRepeats, AClientThatHangsUpJustTooLateToHaveCancelledIsFenced) {
+  ASSERT_EQ(other.Call({"INCR", healthy}), ":1");
   Send(app, {{"INCR", healthy}, {"GET", held}});
   world.RunFor(105ms);
   app.Close();
@@ -273,7 +370,7 @@ TEST_F(GatewayRepeats, NoWriteOfItsSlotPassesAFencedOne) {
 }
 
 TEST_F(GatewayRepeats, OtherSlotsAndVersionedWritesPassTheFence) {
-  GiveUpOn({{"INCR", healthy}, {"INCR", held}});
+  GiveUpOn({{"SET", healthy, "1", "IFEQ", "ifnewer"}, {"INCR", held}});
   EXPECT_EQ(other.Call({"SET", healthy + "v", "1", "EX", "100", "IFNEWER", "7"}), "OK");
   EXPECT_EQ(other.Call({"DELIFNEWER", healthy + "v", "8"}), ":1");
   EXPECT_THAT(other.Call({"SET", healthy, "1", "IFEQ", "ifnewer"}), StartsWith("-UNCERTAIN"));
@@ -321,6 +418,40 @@ TEST_F(GatewayRepeats, NorIsTheSamePipelineWhileTheFirstIsStillAwaited) {
 }
 
 using FreshGatewayRepeats = Script;
+
+TEST_F(FreshGatewayRepeats, AMultiBeforeItsFirstNodeOpensATransactionThatTheClientKnowsOf) {
+  for (const std::string& node : cluster.Nodes()) cluster.host(node).Kill();
+  GatewayHost gateway(cluster);
+  PlainClient client(cluster, gateway);
+  ASSERT_EQ(client.Call({"MULTI"}), "OK");
+  EXPECT_THAT(client.Call({"INCR", "{k}a"}), StartsWith("-CLUSTERDOWN"));
+  for (const std::string& node : cluster.Nodes()) Start(node);
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  world.RunFor(2s);
+  EXPECT_EQ(client.Call({"INCR", "{k}b"}), "QUEUED");
+  EXPECT_THAT(client.Call({"EXEC"}), StartsWith("-EXECABORT"));
+  EXPECT_EQ(client.Call({"GET", "{k}b"}), "(nil)");
+}
+
+TEST_F(FreshGatewayRepeats, BehindAMultiThatGotAnErrorNoCommandIsQueued) {
+  GatewayHost gateway(cluster);
+  PlainClient client(cluster, gateway);
+  ASSERT_EQ(client.Call({"PING"}), "PONG");
+  std::unique_ptr<Stream> stream;
+  gateway::ConnectionState state;
+  gateway.thread().Release([&](const Stream&) { return state.id == 0; },
+                           [&](std::unique_ptr<Stream> own, gateway::ConnectionState known) {
+                             stream = std::move(own);
+                             state = std::move(known);
+                           });
+  world.RunFor(10ms);
+  state.transaction = probe::EncodeCommand({"MULTI"});
+  state.transaction_spoilt = state.multi_refused = true;
+  gateway.thread().Adopt(std::move(stream), state);
+  EXPECT_THAT(client.Call({"SET", "k", "v"}), HasSubstr("send DISCARD"));
+  EXPECT_EQ(client.Call({"DISCARD"}), "OK");
+  EXPECT_EQ(client.Call({"SET", "k", "v"}), "OK");
+}
 
 TEST_F(FreshGatewayRepeats, WritesThatWaitedForItsFirstNodeAreLeftToTheLastRepeat) {
   for (const std::string& node : cluster.Nodes()) cluster.host(node).Kill();

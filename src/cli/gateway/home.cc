@@ -125,8 +125,11 @@ std::string Home::ShortPath() const { return fmt::format("/proc/self/fd/{}", fol
 Result<std::shared_ptr<gateway::SenderQuarantine>> Home::OpenFences() const {
   const auto table = MapFile<gateway::SenderQuarantine::Table>(path_ + "/fences-of-senders");
   const auto details = MapFile<gateway::SenderQuarantine::Details>(path_ + "/keys-of-fences");
-  if (!table || !details) return Fail(table ? details.error() : table.error());
-  return std::make_shared<gateway::SenderQuarantine>(*table, *details);
+  using gateway::MarkTable;
+  const auto marks = MapFile<std::array<MarkTable::Cell, MarkTable::kCellsInAFile>>(path_ + "/marks-of-fences");
+  if (!table || !details || !marks) return Fail(!table ? table.error() : !details ? details.error() : marks.error());
+  return std::make_shared<gateway::SenderQuarantine>(*table, *details,
+                                                     MarkTable({*marks, (*marks)->data()}, (*marks)->size()));
 }
 
 Result<> Home::WritePid() const { return ReplaceFile(path_ + kPidFile, std::to_string(getpid())); }

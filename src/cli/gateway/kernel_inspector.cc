@@ -1,7 +1,7 @@
 #include "cli/gateway/kernel_inspector.h"
 
+#include <linux/tcp.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
@@ -15,12 +15,19 @@
 #include <set>
 
 #include "posix/connection.h"
+#include "posix/dialler.h"
 #include "posix/far_end.h"
 
 namespace tercet::cli {
 namespace {
 
 using posix::Connection;
+
+std::optional<tcp_info> InfoOf(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  return getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 ? std::optional(info) : std::nullopt;
+}
 
 // One epoll set has the sockets of all threads, and reports only their ends. A second has them too, and is never
 // read, so that it stays ready for the other processes to see until those connections are no longer watched.
@@ -40,11 +47,16 @@ class KernelInspector final : public gateway::SocketInspector {
     epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, Connection::SocketOf(stream), &event);
     event.events = EPOLLRDHUP;
     epoll_ctl(shown_.get(), EPOLL_CTL_ADD, Connection::SocketOf(stream), &event);
-    if (const std::lock_guard lock(mutex_); !in_transit_.empty()) in_transit_.erase(client);
+    {
+      const std::lock_guard lock(mutex_);
+      in_transit_.erase(client);
+      sockets_[client] = Connection::SocketOf(stream);
+    }
     // A socket that fails is closed, and so leaves the sets, before its handler hears of that.
     Connection::BeforeFailure(stream, [this, client] {
       const std::lock_guard lock(mutex_);
       Note(client);
+      sockets_.erase(client);
       if (failed_.insert(client).second) eventfd_write(noted_.get(), 1);
     });
     return {this, [this, &stream, client](void*) { Unwatch(stream, client); }};
@@ -63,6 +75,27 @@ class KernelInspector final : public gateway::SocketInspector {
     if (LatestHangUp() == 0) return false;
     const std::lock_guard lock(mutex_);
     return number_of_.contains(client);
+  }
+
+  std::optional<Pulse> PulseOf(uint64_t client) override {
+    constexpr Duration kLongestJiffy = 10ms;
+    const std::lock_guard lock(mutex_);
+    const auto socket = sockets_.find(client);
+    const std::optional<tcp_info> info = socket != sockets_.end() ? InfoOf(socket->second) : std::nullopt;
+    if (!info) return std::nullopt;
+    return Pulse{.packets = info->tcpi_segs_in,
+                 .silence = std::min(info->tcpi_last_ack_recv, info->tcpi_last_data_recv) * 1ms + kLongestJiffy,
+                 .unacknowledged = info->tcpi_unacked + info->tcpi_notsent_bytes > 0,
+                 .window_is_shut = info->tcpi_unacked == 0 && info->tcpi_notsent_bytes > info->tcpi_snd_wnd};
+  }
+
+  // The first leaves at once if the connection has been idle for that second.
+  void Probe(uint64_t client, bool on) override {
+    const std::lock_guard lock(mutex_);
+    const auto socket = sockets_.find(client);
+    if (socket == sockets_.end()) return;
+    const int idle_seconds = on ? 1 : posix::kKeepaliveIdleSeconds;
+    setsockopt(socket->second, IPPROTO_TCP, TCP_KEEPIDLE, &idle_seconds, sizeof(idle_seconds));
   }
 
   // An end is always either in the epoll set or covered by `any_`, if those are asked in this order.
@@ -99,13 +132,9 @@ class KernelInspector final : public gateway::SocketInspector {
 
   std::optional<FarEnd> FarEndOf(const Stream& stream) override { return posix::FarEndOf(stream); }
 
-  // A Unix socket does not tell. That matters only if its client has already hung up.
-  Duration AgeOfInput(const Stream& stream) override {
-    tcp_info info{};
-    socklen_t size = sizeof(info);
-    pollfd end{.fd = Connection::SocketOf(stream), .events = POLLRDHUP};
-    if (getsockopt(end.fd, IPPROTO_TCP, TCP_INFO, &info, &size) == 0) return info.tcpi_last_data_recv * 1ms;
-    return poll(&end, 1, 0) == 0 ? Duration() : Duration(1h);
+  std::optional<Duration> AgeOfInput(const Stream& stream) override {
+    const std::optional<tcp_info> info = InfoOf(Connection::SocketOf(stream));
+    return info ? std::optional<Duration>(info->tcpi_last_data_recv * 1ms) : std::nullopt;
   }
 
   bool HasInput(const Stream& stream) override {
@@ -130,6 +159,7 @@ class KernelInspector final : public gateway::SocketInspector {
   void Forget(int socket, uint64_t client) {
     epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, socket, nullptr);
     epoll_ctl(shown_.get(), EPOLL_CTL_DEL, socket, nullptr);
+    sockets_.erase(client);
     if (eventfd_t one = 0; failed_.erase(client) > 0) eventfd_read(noted_.get(), &one);
     if (const auto noted = number_of_.extract(client)) numbers_.erase(noted.mapped());
     any_ = !numbers_.empty();
@@ -140,7 +170,8 @@ class KernelInspector final : public gateway::SocketInspector {
   const posix::Fd noted_{eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK | EFD_SEMAPHORE)};  // Stands in there for `failed_`.
   HangUpBoard& board_;
   std::mutex mutex_;
-  std::map<uint64_t, uint64_t> number_of_;  // By client.
+  std::map<uint64_t, int> sockets_;  // These two are by client.
+  std::map<uint64_t, uint64_t> number_of_;
   std::set<uint64_t> numbers_;
   std::set<uint64_t> failed_;
   std::set<uint64_t> in_transit_;

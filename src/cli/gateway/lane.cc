@@ -33,8 +33,7 @@ Lane::Lane(size_t number, std::unique_ptr<PosixRuntime> runtime, const gateway::
                                         .client = [this](auto stream) { Welcome(std::move(stream)); },
                                         .open_clients = [shared] { return shared->connections.load(); },
                                         .most_clients = hooks_.most_clients,
-                                        .undecided = hooks_.undecided})),
-      connection_drain_(*runtime_, shared->fences) {
+                                        .undecided = hooks_.undecided})) {
   runtime_->sockets().LimitReads([this] { return InputRoom(); });
   if (options.threads == 1) return;
   auto carry = [this](auto stream, gateway::ConnectionState state, std::unique_ptr<gateway::MovedConnection> moved) {
@@ -111,7 +110,7 @@ Lane::Census Lane::Obey() {
     gateway_.Release(goes, [this](auto stream, auto state) { Dismiss(std::move(stream), std::move(state)); });
   }
   if (orders_.say_stopped) gateway_.TellPresence();
-  const size_t unlisted = door_->undecided() + connection_drain_.size();
+  const size_t unlisted = door_->undecided();
   return {.health = gateway_.health(),
           .counters = runtime_->counters(),
           .connections = gateway_.connections() + unlisted,
@@ -126,8 +125,7 @@ void Lane::Dismiss(std::unique_ptr<Stream> stream, std::optional<gateway::Connec
   }
   if (!state) return;  // Nothing that it has sent has been run.
   const bool stays = !orders_.close || (!orders_.hurry && Connection::HasInput(*stream));
-  stays ? gateway_.Adopt(std::move(stream), *state)
-        : connection_drain_.Add(std::move(stream), std::move(state->remains));
+  stays ? gateway_.Adopt(std::move(stream), *state) : gateway_.Dismiss(std::move(stream), *state);
 }
 
 }  // namespace tercet::cli

@@ -5,7 +5,6 @@
 #include <optional>
 #include <thread>
 
-#include "cli/gateway/connection_drain.h"
 #include "gateway/gateway.h"
 #include "gateway/moved_connection.h"
 #include "posix/loose_socket.h"
@@ -75,7 +74,6 @@ class Lane {
   gateway::Gateway gateway_;
   HttpServer http_;
   std::unique_ptr<FrontDoor> door_;
-  ConnectionDrain connection_drain_;
   std::thread thread_;
 };
 

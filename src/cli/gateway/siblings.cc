@@ -78,6 +78,7 @@ void Siblings::Doubt(const std::vector<SiblingNote>& notes, Instant now) {
     if (auto known = before.extract(sender); known && shared_.fences->Renew(*known.mapped(), shared_.id, now)) {
       doubts_.insert(std::move(known));
     } else if (gateway::SenderQuarantine::Fence* doubt = shared_.fences->PostDoubt(sender, shared_.id, now)) {
+      doubt->answered = 0;
       doubt->has_input = true;
       doubts_[sender] = doubt;
       // It may have taken the place of one that had lapsed.

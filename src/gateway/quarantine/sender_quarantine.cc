@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 namespace tercet::gateway {
 namespace {
@@ -10,11 +11,16 @@ using Fence = SenderQuarantine::Fence;
 using Kind = SenderQuarantine::Kind;
 
 static_assert(sizeof(SenderQuarantine::Table) == 1'718'400, "release 0.5.0 maps it too");
+static_assert(sizeof(SenderQuarantine::Details) == 2'111'512, "release 0.6.0 maps it too");
 
 // The first places are one for each kind, and hold for every sender what has found no room.
 constexpr size_t kOverflows = 5;
-// One place in this many is for doubts, and no other, so that a crowd of them displaces no fence.
-constexpr size_t kPlacesPerDoubt = 3;
+// Of this many places, one is only for doubts, and lenient fences have only one other, so that a crowd of either
+// displaces no other fence.
+constexpr size_t kPlacesInTurn = 3;
+// The MarkTable tells so many fences apart that have had one place in turn.
+constexpr uint32_t kLives = 4;
+static_assert(SenderQuarantine::kMost * kLives <= 1 << MarkTable::kOwnerBits);
 // One sender's fences of such a span share a place, so that it can't use up the others'.
 constexpr Duration kSharedFor = 1s;
 constexpr Duration kLongestTick = 1s;
@@ -36,26 +42,24 @@ void LowerTo(std::atomic<T>& value, T most) {
   for (T seen = value; seen > most && !value.compare_exchange_weak(seen, most);) continue;
 }
 
-// The cell that has the key, or else the free one where it belongs. Null if there is neither.
-std::atomic<KeyHash>* CellOf(SenderQuarantine::Detail& detail, KeyHash key) {
-  for (size_t step = 0; step < detail.keys.size(); ++step) {
-    std::atomic<KeyHash>& cell = detail.keys[(key / 2 + step) % detail.keys.size()];
-    if (const KeyHash seen = cell; seen == 0 || seen == key) return &cell;
-  }
-  return nullptr;
+bool MayTake(size_t place, Kind kind, bool lenient) {
+  const size_t turn = place % kPlacesInTurn;
+  return kind == Kind::kDoubt ? turn == 0 : turn == 1 || (turn == 2 && !lenient);
 }
 
+}  // namespace
+
 // Widens the most similar of the others that are only remembered, so that it covers this one too, which is claimed.
-bool Fold(const Fence& fence, std::span<Fence> others, Instant time) {
+bool SenderQuarantine::Fold(const Fence& fence, Instant time) {
   const auto takes = [&](const Fence& other) {
-    return other.kind == fence.kind && other.until.load() <= time && time < other.forgotten_at();
+    return other.kind == fence.kind && other.until.load() <= time && time < other.forgotten_at() && !IsLenient(other);
   };
   const auto distance = [&fence](const Fence& other) {
     return std::tuple(other.host != fence.host, other.user != fence.user, other.program != fence.program,
                       std::chrono::abs(other.until.load() - fence.until.load()));
   };
   Fence* kin = nullptr;
-  for (Fence& other : others) {
+  for (Fence& other : std::span(table_->fences).subspan(kOverflows)) {
     if (!other.claimed && takes(other) && (kin == nullptr || distance(other) < distance(*kin))) kin = &other;
   }
   if (kin == nullptr || kin->claimed.exchange(true)) return false;
@@ -68,13 +72,20 @@ bool Fold(const Fence& fence, std::span<Fence> others, Instant time) {
     kin->raised = std::min(kin->raised.load(), fence.raised.load());
     RaiseTo(kin->until, fence.until.load());
     kin->AwaitWarnings(fence.unwarned);
-    for (size_t i = 0; i < fence.slots.size(); ++i) kin->slots[i] |= fence.slots[i];
+    for (size_t i = 0; i < fence.slots.words.size(); ++i) kin->slots.words[i] |= fence.slots.words[i];
   }
   kin->claimed = false;
   return folds;
 }
 
-}  // namespace
+void SenderQuarantine::SlotSet::Add(Slot slot) {
+  if (slot >= kSlotCount) std::ranges::fill(words, UINT64_MAX);
+  if (!Has(slot)) words[slot / 64] |= uint64_t{1} << (slot % 64);
+}
+
+void SenderQuarantine::SlotSet::Clear() {
+  for (std::atomic<uint64_t>& word : words) word.store(0, std::memory_order_relaxed);
+}
 
 bool SenderQuarantine::Fence::MayBeOf(const Sender& sender) const {
   const auto may_equal = [](uint64_t one, uint64_t other) { return one == other || one == 0 || other == 0; };
@@ -96,48 +107,72 @@ void SenderQuarantine::Fence::AwaitWarnings(uint32_t connections) {
 
 SenderQuarantine::Detail* SenderQuarantine::DetailOf(const Fence& fence) const {
   Detail& detail = details_->of_fences[&fence - table_->fences.data()];
-  return fence.stamp != 0 && fence.stamp == detail.stamp && fence.client == detail.client ? &detail : nullptr;
+  return fence.stamp != 0 && fence.stamp == ~detail.stamp && fence.client == detail.client ? &detail : nullptr;
 }
 
-bool SenderQuarantine::Covers(const Fence& fence, KeyHash key) const {
-  Detail* detail = DetailOf(fence);
-  if (detail == nullptr || detail->key_count > kMostKeys) return true;
-  const std::atomic<KeyHash>* cell = CellOf(*detail, key);
-  return cell == nullptr || *cell == key;
+MarkTable::Owner SenderQuarantine::OwnerOf(const Fence& fence, const Detail& detail) const {
+  return {static_cast<uint32_t>((&fence - table_->fences.data()) * kLives + detail.lives % kLives), detail.stamp};
 }
 
-bool SenderQuarantine::CoversOnly(const Fence& fence, std::span<const KeyHash> keys) const {
+// A doubt that has lapsed may yet be renewed.
+bool SenderQuarantine::Lives(uint32_t owner, Instant time) const {
+  const size_t place = owner / kLives;
+  if (place >= kMost || details_->of_fences[place].lives % kLives != owner % kLives) return false;
+  const Fence& fence = table_->fences[place];
+  return fence.claimed || fence.kind == Kind::kDoubt || time < fence.forgotten_at();
+}
+
+bool SenderQuarantine::Covers(const Fence& fence, Mark mark) const {
+  if (!fence.Has(mark.slot())) return false;
   const Detail* detail = DetailOf(fence);
-  return detail != nullptr && detail->key_count <= kMostKeys &&
-         std::ranges::count_if(keys, [&](KeyHash key) { return Covers(fence, key); }) >= detail->key_count;
+  if (detail == nullptr) return mark.guarded();
+  if (detail->whole.Has(mark.slot()) && (mark.guarded() || detail->versioned_too)) return true;
+  return marks_.Has(OwnerOf(fence, *detail), mark);
 }
 
-void SenderQuarantine::Add(Fence& fence, std::span<const Slot> slots, std::span<const KeyHash> keys) {
-  Detail* detail = slots.empty() ? nullptr : DetailOf(fence);
-  if (detail != nullptr && keys.empty()) detail->key_count = kMostKeys + 1;
-  for (size_t i = 0; detail != nullptr && i < keys.size() && detail->key_count <= kMostKeys;) {
-    std::atomic<KeyHash>* cell = CellOf(*detail, keys[i]);
-    KeyHash seen = 0;
-    if (cell == nullptr || cell->compare_exchange_strong(seen, keys[i])) ++detail->key_count;
-    if (seen == 0 || seen == keys[i]) ++i;  // Otherwise another thread has taken the cell.
+bool SenderQuarantine::CoversOnly(const Fence& fence, std::span<const Mark> marks) const {
+  return std::cmp_greater_equal(std::ranges::count_if(marks, [&](Mark mark) { return Covers(fence, mark); }),
+                                CountOf(fence));
+}
+
+uint64_t SenderQuarantine::CountOf(const Fence& fence) const {
+  const Detail* detail = DetailOf(fence);
+  return detail != nullptr ? detail->count.load() : kUncounted;
+}
+
+bool SenderQuarantine::IsLenient(const Fence& fence) const {
+  const Detail* detail = DetailOf(fence);
+  return detail != nullptr && detail->lenient;
+}
+
+void SenderQuarantine::Widen(Fence& fence, const LostWrites& lost, Instant now) {
+  if (Detail* detail = DetailOf(fence)) {
+    constexpr size_t kAhead = 8;
+    const auto make_whole = [detail](Slot slot, bool versioned_too) {
+      detail->whole.Add(slot);
+      if (versioned_too) detail->versioned_too = true;
+      RaiseTo(detail->count, kUncounted);
+    };
+    const auto lives = [this, time = TimeAt(now)](uint32_t owner) { return Lives(owner, time); };
+    const MarkTable::Owner owner = OwnerOf(fence, *detail);
+    for (const Slot slot : lost.slots) make_whole(slot, lost.versioned_too);
+    uint64_t known = 0;
+    for (size_t i = 0; i < lost.marks.size(); ++i) {
+      const Mark mark = lost.marks[i];
+      if (i + kAhead < lost.marks.size()) marks_.Prefetch(owner, lost.marks[i + kAhead]);
+      if (detail->whole.Has(mark.slot()) && (mark.guarded() || detail->versioned_too)) continue;
+      const MarkTable::Added added = marks_.Add(owner, mark, lives);
+      if (added == MarkTable::Added::kNoRoom) make_whole(mark.slot(), !mark.guarded());
+      known += added == MarkTable::Added::kKnown ? 1 : 0;
+    }
+    detail->count += lost.marks.size() - (fence.kind == Kind::kWatched ? known : 0);
   }
-  for (const Slot slot : slots) {
-    if (slot >= kSlotCount) std::ranges::fill(fence.slots, UINT64_MAX);
-    if (!fence.Has(slot)) fence.slots[slot / 64] |= uint64_t{1} << (slot % 64);
-  }
+  for (const Slot slot : lost.slots) fence.slots.Add(slot);
+  for (const Mark mark : lost.marks) fence.slots.Add(mark.slot());
 }
 
 void SenderQuarantine::OnRefused(const Fence& fence, Instant now) {
   if (Detail* detail = DetailOf(fence)) detail->refused_at = now;
-}
-
-Instant SenderQuarantine::OriginOfRefusals(const Sender& sender, Instant since) const {
-  Instant origin = Instant::max();
-  for (const Fence& fence : all()) {
-    const Detail* detail = fence.kind > Kind::kDoubt && fence.MayBeOf(sender) ? DetailOf(fence) : nullptr;
-    if (detail != nullptr && detail->refused_at.load() >= since) origin = std::min(origin, detail->origin.load());
-  }
-  return origin;
 }
 
 void SenderQuarantine::MoveOpen(Kind kind, std::optional<Slot> from, std::optional<Slot> to) {
@@ -158,51 +193,51 @@ void SenderQuarantine::OnCrash(Instant now, bool forgotten) {
       open += count;
     }
     if (forgotten) slots = {kSlotCount};
-    if (!slots.empty()) Raise(kind, {anybody, now, now, open}, slots);
+    if (!slots.empty()) Raise(kind, {.remains = anybody, .now = now, .unwarned = open}, {.slots = slots});
   };
   if (forgotten) table_->has_seen_open_multi = true;
   fence(Kind::kWatched, table_->open_watches);
   fence(Kind::kInMulti, details_->open_multis);
 }
 
-bool SenderQuarantine::Raise(const Remains& remains, Instant now, bool cut_off, Instant origin) {
+bool SenderQuarantine::Raise(const Remains& remains, const LostWrites& lost, Instant now, Ending ending) {
   const Unfinished& begun = remains.unfinished;
-  Cause cause{remains, now, std::min(origin, now)};
-  if (!remains.written.empty()) Raise(Kind::kWrote, cause, remains.written, remains.written_keys);
-  cause.unwarned = cut_off ? 1 : 0;
-  if (begun.watched_slot) Raise(Kind::kWatched, cause, {&*begun.watched_slot, 1}, begun.watched);
-  if (begun.multi_slot) Raise(Kind::kInMulti, cause, {&*begun.multi_slot, 1});
-  return !remains.written.empty() || begun.watched_slot || begun.multi_slot;
+  Cause cause{remains, now, ending == Ending::kLenient};
+  if (!lost.empty()) Raise(Kind::kWrote, cause, lost);
+  cause.unwarned = ending == Ending::kCutOff ? 1 : 0;
+  if (begun.watched_slot) {
+    LostWrites watch;
+    for (const KeyHash key : begun.watched) watch.marks.push_back(Mark::OfWatch(*begun.watched_slot, key));
+    if (watch.marks.empty()) watch.slots = {*begun.watched_slot};
+    Raise(Kind::kWatched, cause, watch);
+  }
+  const bool in_multi = begun.multi_slot && (!cause.lenient || *begun.multi_slot < kSlotCount);
+  if (in_multi) Raise(Kind::kInMulti, cause, {.slots = {*begun.multi_slot}});
+  return !lost.empty() || begun.watched_slot || in_multi;
 }
 
-void SenderQuarantine::Raise(Kind kind, const Cause& cause, std::span<const Slot> slots,
-                             std::span<const KeyHash> keys) {
-  const auto& [remains, now, origin, unwarned] = cause;
+void SenderQuarantine::Raise(Kind kind, const Cause& cause, const LostWrites& lost) {
+  const auto& [remains, now, lenient, unwarned] = cause;
   const Instant opened{Duration(remains.opened_ns)};
   for (Fence& fence : all()) {
     if (fence.kind != kind || now - fence.raised.load() >= kSharedFor || !fence.IsOf(remains.sender)) continue;
-    Detail* detail = DetailOf(fence);
-    // Sharing must cost neither of the two its keys.
-    if (detail == nullptr ||
-        (keys.empty() ? detail->key_count <= kMostKeys : detail->key_count + keys.size() > kMostKeys))
-      continue;
-    Add(fence, slots, keys);
+    if (DetailOf(fence) == nullptr || IsLenient(fence) != lenient) continue;
+    Widen(fence, lost, now);
     fence.AwaitWarnings(unwarned);
     LowerTo(fence.opened, opened);
-    LowerTo(detail->origin, origin);
     RaiseTo(fence.until, now + kLength);
     ++table_->version;
     return;
   }
-  Fence* fence = Claim(kind, remains.sender, 0, now);
+  Fence* fence = Claim(kind, remains.sender, 0, now, lenient);
   if (fence == nullptr) {
+    if (lenient) return;  // A wider fence would refuse far more writes than it could save.
     fence = &Overflow(kind, remains.sender, now);
   } else if (Detail* detail = DetailOf(*fence)) {
     fence->opened = opened;
-    detail->origin = origin;
     for (size_t i = 0; i < detail->name.size(); ++i) detail->name[i] = i < remains.name.size() ? remains.name[i] : '\0';
   }
-  Add(*fence, slots, keys);
+  Widen(*fence, lost, now);
   fence->AwaitWarnings(unwarned);
   Publish(*fence, kind);
 }
@@ -258,20 +293,21 @@ std::map<std::string, SenderQuarantine::Tally> SenderQuarantine::Standing(Instan
   return standing;
 }
 
-// A fence that is only remembered makes way if there is no other place: one of the same sender, or else the one that
-// spans the least time, so that none grows for ever.
-SenderQuarantine::Fence* SenderQuarantine::Claim(Kind kind, const Sender& sender, uint64_t client, Instant now) {
+// A fence that is only remembered makes way if there is no other place: a lenient one, one of the same sender, or else
+// the one that spans the least time, so that none grows for ever.
+SenderQuarantine::Fence* SenderQuarantine::Claim(Kind kind, const Sender& sender, uint64_t client, Instant now,
+                                                 bool lenient) {
   const Instant time = TimeAt(now);
   const auto over = [time](const Fence& fence) { return fence.kind == Kind::kNone || fence.until.load() <= time; };
-  const auto worth = [&sender](const Fence& fence) {
-    return std::pair(!fence.IsOf(sender), fence.until.load() - fence.raised.load());
+  const auto worth = [&](const Fence& fence) {
+    return std::tuple(!IsLenient(fence), !fence.IsOf(sender), fence.until.load() - fence.raised.load());
   };
   std::array<bool, kOverflows> lone{};  // By kind: there is no other to fold it into.
   for (;;) {
     Fence* best = nullptr;
     for (size_t i = kOverflows; i < kMost && (best == nullptr || best->forgotten_at() > time); ++i) {
       Fence& fence = table_->fences[i];
-      if ((i % kPlacesPerDoubt == 0) != (kind == Kind::kDoubt) || fence.claimed || !over(fence)) continue;
+      if (!MayTake(i, kind, lenient) || fence.claimed || !over(fence)) continue;
       if (lone[static_cast<size_t>(fence.kind.load())] && time < fence.forgotten_at()) continue;
       if (best == nullptr || fence.forgotten_at() <= time || worth(fence) < worth(*best)) best = &fence;
     }
@@ -282,7 +318,7 @@ SenderQuarantine::Fence* SenderQuarantine::Claim(Kind kind, const Sender& sender
       fence.claimed = false;
       continue;
     }
-    if (time < fence.forgotten_at() && !Fold(fence, std::span(table_->fences).subspan(kOverflows), time)) {
+    if (time < fence.forgotten_at() && !IsLenient(fence) && !Fold(fence, time)) {
       lone[static_cast<size_t>(fence.kind.load())] = true;
       fence.claimed = false;
       continue;
@@ -296,15 +332,20 @@ SenderQuarantine::Fence* SenderQuarantine::Claim(Kind kind, const Sender& sender
     fence.program = sender.program;
     fence.raised = fence.stood_until = now;
     fence.until = now + kLength;
-    fence.image = fence.answered = 0;
-    for (std::atomic<uint64_t>& word : fence.slots) word.store(0, std::memory_order_relaxed);
+    fence.image = 0;
+    fence.answered = kNoQuestion;
+    fence.slots.Clear();
     const size_t index = best - table_->fences.data();
     Detail& detail = details_->of_fences[index];
-    for (std::atomic<KeyHash>& key : detail.keys) key.store(0, std::memory_order_relaxed);
-    detail.key_count = 0;
+    ++detail.lives;
+    detail.whole.Clear();
+    detail.count = 0;
+    detail.versioned_too = false;
+    detail.lenient = lenient;
     detail.refused_at = Instant();
     fence.client = detail.client = client;
-    fence.stamp = detail.stamp = ++details_->stamps;
+    fence.stamp = ++details_->stamps;
+    detail.stamp = ~fence.stamp;
     RaiseTo(table_->used, index + 1);
     return best;
   }
@@ -316,8 +357,8 @@ void SenderQuarantine::Publish(Fence& fence, Kind kind) {
   ++table_->version;
 }
 
-SenderQuarantine::Fence* SenderQuarantine::PostDoubt(const Sender& sender, uint64_t client, Instant now) {
-  Fence* doubt = Claim(Kind::kDoubt, sender, client, now);
+SenderQuarantine::Fence* SenderQuarantine::PostDoubt(const Sender& sender, uint64_t client, Instant now, bool lenient) {
+  Fence* doubt = Claim(Kind::kDoubt, sender, client, now, lenient);
   if (doubt != nullptr) Publish(*doubt, Kind::kDoubt);
   return doubt;
 }
@@ -354,9 +395,9 @@ void SenderQuarantine::KeepTime(Instant now, bool serves) {
   for (Fence& fence : std::span(table_->fences).first(kOverflows)) {
     const Instant until = fence.until;
     if (fence.kind == Kind::kNone || now < fence.forgotten_at()) continue;
-    std::ranges::fill(fence.slots, 0);
+    std::ranges::fill(fence.slots.words, 0);
     fence.unwarned = fence.unwarned_keyless = 0;
-    if (fence.until.load() != until) std::ranges::fill(fence.slots, UINT64_MAX);  // One was raised meanwhile.
+    if (fence.until.load() != until) fence.slots.Add(kSlotCount);  // One was raised meanwhile.
   }
 }
 

@@ -7,15 +7,15 @@
 #include <span>
 
 #include "base/units.h"
-#include "gateway/quarantine/remains.h"
-#include "gateway/quarantine/written_keys.h"
+#include "gateway/quarantine/mark_table.h"
+#include "gateway/quarantine/recent_writes.h"
 
 namespace tercet::gateway {
 
-// What the senders of connections that have ended badly, or may have, must not do on another connection: write the
-// same keys again, or go on with half of a transaction. journal/sender-fence.md has the reasons for each rule.
+// What the senders of connections that have ended badly, or may have, must not do on another connection: send the same
+// writes again, or go on with half of a transaction. journal/exact-repeats.md has the reasons for each rule.
 //
-// Any thread may use it, and a gateway's processes share it in two files, so none may hold a lock that another waits
+// Any thread may use it, and a gateway's processes share it in three files, so none may hold a lock that another waits
 // for.
 class SenderQuarantine {
  public:
@@ -40,12 +40,25 @@ class SenderQuarantine {
     kInMulti,
   };
 
+  // A fence is lenient if the client itself ended the connection, at once or in order. Most such clients have cancelled
+  // their call, finished or died, so it refuses only the likeliest sequels. See QuarantineCheck.
+  enum class Ending : uint8_t { kLenient, kHungUp, kCutOff };
+
+  struct SlotSet {
+    bool Has(Slot slot) const { return (words[slot / 64 % words.size()] >> (slot % 64) & 1) != 0; }
+    // kSlotCount stands for all.
+    void Add(Slot slot);
+    void Clear();
+
+    std::array<std::atomic<uint64_t>, kSlotCount / 64> words;
+  };
+
   struct Fence {
     bool IsOf(const Sender& sender) const {
       return host == sender.host && user == sender.user && program == sender.program;
     }
     bool MayBeOf(const Sender& sender) const;
-    bool Has(Slot slot) const { return (slots[slot / 64 % slots.size()] >> (slot % 64) & 1) != 0; }
+    bool Has(Slot slot) const { return slots.Has(slot); }
     // When it stops mattering to anybody.
     Instant forgotten_at() const;
     // A connection has had its first call refused by it.
@@ -70,23 +83,27 @@ class SenderQuarantine {
     std::atomic<uint64_t> stamp;       // See Detail.
     std::atomic<uint64_t> client;      // For a doubt.
     std::atomic<uint64_t> answered;    // For a doubt: its client was still there after this question, unless zero.
-    std::array<std::atomic<uint64_t>, kSlotCount / 64> slots;
+    SlotSet slots;
   };
 
-  // Narrows the fence of the same index to some keys, while both have the same stamp and client. Whoever widens a fence
-  // without naming keys changes one of those, and so does release 0.5.0. The fence then covers its slots whole.
+  // Narrows the fence of the same index to its marks, while both have the same client, and each other's stamp inverted.
+  // Whoever widens a fence without marks changes one of those, and so do the releases up to 0.6.0. The fence then
+  // covers its slots whole, as it always does for those releases.
   struct Detail {
     std::atomic<uint64_t> stamp;
     std::atomic<uint64_t> client;
-    std::atomic<Instant> origin;  // When it was raised, or the first fence whose refusals may have led to it.
+    std::atomic<uint64_t> lives;  // How often the place has been taken.
     std::atomic<Instant> refused_at;
-    std::atomic<uint32_t> key_count;                           // Above kMostKeys, its slots count whole.
-    std::array<std::atomic<KeyHash>, kMostKeys * 5 / 4> keys;  // A hash table with linear probing.
-    std::array<std::atomic<char>, 64> name;                    // As in Remains.
+    std::atomic<uint64_t> count;  // Of its writes, or its watched keys. kUncounted or more if some slots count whole.
+    SlotSet whole;
+    std::atomic<bool> versioned_too;  // As in LostWrites.
+    std::atomic<bool> lenient;
+    std::array<char, 506> unused;
+    std::array<std::atomic<char>, 64> name;  // As in Remains.
   };
 
   // Each of these is a file, and is empty when all zeros. If its layout changes, so must that file's name. The first is
-  // as release 0.5.0 has it, so that processes of both releases obey each other's fences.
+  // as release 0.5.0 has it, and the second but for its Detail as 0.6.0, so that all obey each other's fences.
   struct Table {
     std::atomic<Instant> refuse_writes_until;
     std::atomic<uint64_t> version;
@@ -105,18 +122,22 @@ class SenderQuarantine {
   };
 
   explicit SenderQuarantine(std::shared_ptr<Table> table = std::make_shared<Table>(),
-                            std::shared_ptr<Details> details = std::make_shared<Details>())
-      : refuse_writes_until(table->refuse_writes_until), table_(std::move(table)), details_(std::move(details)) {}
+                            std::shared_ptr<Details> details = std::make_shared<Details>(),
+                            MarkTable marks = MarkTable())
+      : refuse_writes_until(table->refuse_writes_until),
+        table_(std::move(table)),
+        details_(std::move(details)),
+        marks_(std::move(marks)) {}
 
-  // Returns whether there was anything to fence. A connection was `cut_off` unless its client has closed it.
-  bool Raise(const Remains& remains, Instant now, bool cut_off = false, Instant origin = Instant::max());
-  // Requires: the fence has the key's slot.
-  bool Covers(const Fence& fence, KeyHash key) const;
-  // Whether it is known to cover no key but these. Requires: they differ.
-  bool CoversOnly(const Fence& fence, std::span<const KeyHash> keys) const;
+  // Returns whether there was anything to fence. Of `remains`, what was written plays no part.
+  bool Raise(const Remains& remains, const LostWrites& lost, Instant now, Ending ending = Ending::kHungUp);
+  bool Covers(const Fence& fence, Mark mark) const;
+  // Whether it is known to cover nothing but these. Requires: they differ.
+  bool CoversOnly(const Fence& fence, std::span<const Mark> marks) const;
+  // At least as many as the writes that it stands for.
+  uint64_t CountOf(const Fence& fence) const;
+  bool IsLenient(const Fence& fence) const;
   void OnRefused(const Fence& fence, Instant now);
-  // The earliest origin of the fences that have refused this sender since then. Instant::max() if there are none.
-  Instant OriginOfRefusals(const Sender& sender, Instant since) const;
 
   // Counts a watch or a MULTI at another slot, or none.
   void MoveOpen(Kind kind, std::optional<Slot> from, std::optional<Slot> to);
@@ -126,7 +147,7 @@ class SenderQuarantine {
   bool has_seen_open_multi() const { return table_->has_seen_open_multi; }
 
   // A library that is kept waiting has yet to get to its repeat. So the fences for writes under which a call began
-  // stand still while it waits, and begin anew if it is given up.
+  // stand still while it waits behind a watch, and begin anew if it is given up.
   struct SlowCall {
     Sender sender;
     Instant began;
@@ -144,9 +165,8 @@ class SenderQuarantine {
   std::map<std::string, Tally> Standing(Instant now) const;
 
   // A doubt lapses unless it is renewed within kLength, as its process may have died. Null if there is no room.
-  Fence* PostDoubt(const Sender& sender, uint64_t client, Instant now);
-  // Adds what was written.
-  void Widen(Fence& doubt, const Remains& remains) { Add(doubt, remains.written, remains.written_keys); }
+  Fence* PostDoubt(const Sender& sender, uint64_t client, Instant now, bool lenient = false);
+  void Widen(Fence& fence, const LostWrites& lost, Instant now);
   // These two do nothing, and the first returns false, if it has lapsed and its place has been taken.
   bool Renew(Fence& doubt, uint64_t client, Instant now);
   static void Withdraw(Fence& doubt, uint64_t client);
@@ -168,28 +188,32 @@ class SenderQuarantine {
   std::atomic<Instant>& refuse_writes_until;
 
  private:
+  static constexpr uint64_t kUncounted = uint64_t{1} << 48;
+
   struct Cause {
     const Remains& remains;
     Instant now;
-    Instant origin;
+    bool lenient = false;
     uint32_t unwarned = 0;
   };
 
   // Null if the fence has none.
   Detail* DetailOf(const Fence& fence) const;
-  // With no keys, the slots count whole. kSlotCount stands for all.
-  void Add(Fence& fence, std::span<const Slot> slots, std::span<const KeyHash> keys);
-  void Raise(Kind kind, const Cause& cause, std::span<const Slot> slots, std::span<const KeyHash> keys = {});
+  MarkTable::Owner OwnerOf(const Fence& fence, const Detail& detail) const;
+  bool Lives(uint32_t owner, Instant time) const;
+  void Raise(Kind kind, const Cause& cause, const LostWrites& lost);
+  bool Fold(const Fence& fence, Instant time);
   // Until when the call may keep the fence. Instant::min() if it has nothing to do with it.
   Instant LatestEnd(const Fence& fence, const SlowCall& call, Instant now) const;
   // For a sender that has found no place: one of its user, which then holds for all programs, or else one for
   // everybody.
   Fence& Overflow(Kind kind, const Sender& sender, Instant now);
-  Fence* Claim(Kind kind, const Sender& sender, uint64_t client, Instant now);
+  Fence* Claim(Kind kind, const Sender& sender, uint64_t client, Instant now, bool lenient);
   void Publish(Fence& fence, Kind kind);
 
   const std::shared_ptr<Table> table_;
   const std::shared_ptr<Details> details_;
+  MarkTable marks_;
 };
 
 }  // namespace tercet::gateway

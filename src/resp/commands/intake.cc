@@ -71,7 +71,8 @@ bool Intake::Take(const Command* command, Args args) {
   } else if (!command->Takes(args.size())) {
     Reject(*command, WrongArity(command->name));
   } else if (!client_.permit && command->group != Group::kLogin) {
-    Reject(*command, "NOAUTH Authentication required.");
+    // A gateway's client had a login. The tab keeps its library from logging in again, and repeating its pipeline.
+    Reject(*command, client_.via_gateway ? "NOAUTH\tthis login has been revoked" : "NOAUTH Authentication required.");
   } else if (client_.permit && !client_.permit->unrestricted() && !CheckRights(*command, args)) {
     runtime_.Count("resp.denied");
   } else if (TouchesData(*command) && !ban().empty()) {

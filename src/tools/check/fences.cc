@@ -10,6 +10,7 @@ namespace {
 constexpr int64_t kLength = Duration(10s).count();
 constexpr int64_t kToNotice = Duration(1s).count();
 constexpr int64_t kLately = Duration(15s).count();
+constexpr int64_t kLongestCall = Duration(65s).count();
 constexpr int64_t kOutage = Duration(400ms).count();
 constexpr int64_t kLongestThought = Duration(75s).count();
 constexpr int64_t kLongestBar = Duration(2s).count();
@@ -20,14 +21,24 @@ bool ShareAKey(const Operation& one, const Operation& other) {
   return SlotOf(one) == SlotOf(other) && (ranges || std::ranges::find_first_of(one.keys, other.keys) != one.keys.end());
 }
 
+// A check-and-set that is run again may write anything.
+bool MayRepeat(const Operation& write, const Operation& first) {
+  if (write.watched_ns && first.watched_ns) return ShareAKey(write, first);
+  return write.kind == first.kind && write.keys == first.keys && write.values == first.values &&
+         write.version == first.version && write.amount == first.amount;
+}
+
 struct Fence {
   int64_t raised = 0;
   int64_t until = 0;
   std::vector<const Operation*> writes;
+  std::vector<const Operation*> older_writes;  // These count only for their own repeats.
   size_t keys = 0;
   int64_t waited_until = raised;
 
   bool Covers(const Operation& write) const {
+    if (std::ranges::any_of(older_writes, [&](const Operation* first) { return MayRepeat(write, *first); }))
+      return true;
     return std::ranges::any_of(writes, [&](const Operation* first) {
       return keys > kMostKeys ? SlotOf(*first) == SlotOf(write) : ShareAKey(*first, write);
     });
@@ -55,11 +66,11 @@ Fence FenceOf(const std::vector<const Operation*>& connection, const Options& op
     const Operation& operation = *connection[i];
     const bool waited = operation.end_ns - operation.start_ns >= kOutage;
     rested += std::clamp<int64_t>(call_began - (waited ? operation.end_ns : operation.start_ns), 0, longest_pause);
-    if (rested > kLately) break;
+    if (rested > kLongestCall) break;
     call_began = operation.start_ns;
     if (operation.is_read() || operation.error == "FENCED") continue;
-    fence.writes.push_back(&operation);
-    fence.keys += operation.keys.size();
+    (rested > kLately ? fence.older_writes : fence.writes).push_back(&operation);
+    fence.keys += rested > kLately ? 0 : operation.keys.size();
   }
   return fence;
 }

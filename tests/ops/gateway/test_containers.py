@@ -157,7 +157,7 @@ def test_a_volume_that_returns_to_a_snapshot_hides_no_crash(pod):
     end(second, signal.SIGKILL)
     shutil.rmtree(home)
     snapshot.rename(home)
-    for shared_by_the_links in "vigil", "fences-of-senders", "keys-of-fences":
+    for shared_by_the_links in "vigil", "fences-of-senders", "keys-of-fences", "marks-of-fences":
         (home / shared_by_the_links).unlink()
     pod.start(f"--socket={pod.socket}", f"--data={home}")
     assert Client(pod.socket).ask("INCR visits").startswith("-UNCERTAIN")

@@ -30,6 +30,7 @@ GatewayHost::GatewayHost(Cluster& cluster, gateway::Options options)
   StartThreads();
   KeepTime(runtime_, shared_->fences);
   auto accept = [this](std::unique_ptr<Stream> stream) {
+    if (stopping_) return;
     thread(turn_++ % threads_.size()).Adopt(std::move(stream), {.dialled = address(), .from_afar = from_afar});
   };
   listener_ = runtime_.network().Listen(address(), accept).value();
@@ -84,7 +85,27 @@ gateway::Mobility GatewayHost::MobilityOf(size_t number) {
   return {.thread = number, .times = times, .movable = [](const Stream&) { return true; }, .carry = carry};
 }
 
+void GatewayHost::StopAndStart() {
+  if (std::exchange(stopping_, true)) return;
+  for (auto& leaving : threads_) {
+    leaving->Release([](const Stream&) { return true; },
+                     [&own = *leaving](std::unique_ptr<Stream> stream, const gateway::ConnectionState& state) {
+                       own.Dismiss(std::move(stream), state);
+                     });
+  }
+  StartOnceStopped();
+}
+
+void GatewayHost::StartOnceStopped() {
+  runtime_.After(10ms, [this] {
+    if (shared_->connections > 0) return StartOnceStopped();
+    stopping_ = false;
+    Restart();
+  });
+}
+
 void GatewayHost::Restart() {
+  if (stopping_) return;
   auto old = std::exchange(threads_, {});
   StartThreads();
   for (auto& leaving : old) {

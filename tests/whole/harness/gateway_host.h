@@ -27,6 +27,8 @@ class GatewayHost {
   bool IsStranded() const;
   // Starts a new gateway, to which the old one hands its connections.
   void Restart();
+  // Begins an orderly stop, after which a new gateway starts. Until then, neither of these two does anything.
+  void StopAndStart();
 
   bool from_afar = false;  // New connections count as those of another machine.
   double thread_load = 0;  // The share of the time in which each thread claims to have work.
@@ -34,6 +36,7 @@ class GatewayHost {
  private:
   std::vector<Address> PresentAddresses() const;
   void StartThreads();
+  void StartOnceStopped();
   gateway::Mobility MobilityOf(size_t number);
 
   Cluster& cluster_;
@@ -45,6 +48,7 @@ class GatewayHost {
   std::vector<std::unique_ptr<gateway::Gateway>> threads_;
   std::vector<std::unique_ptr<gateway::Gateway>> retired_;
   size_t turn_ = 0;
+  bool stopping_ = false;
   std::unique_ptr<Listener> listener_;
 };
 
