@@ -5,15 +5,23 @@
 namespace tercet {
 namespace {
 
-void Read(Logs& logs, const FetchCommitted& request, Callback<std::vector<Record>> done) {
+void ReadKnownToHaveCommitted(Logs& logs, const FetchCommitted& request, Callback<std::vector<Record>> done) {
   LogStore& store = logs.store();
-  if (request.shard >= kSlotCount || store.memory(request.shard).salvaged != request.salvaged) return done({});
+  if (store.memory(request.shard).salvaged != request.salvaged) return done({});
   if (request.first <= store.memory(request.shard).trimmed)
     return store.ReadHeld(request.shard, request.first, std::move(done));
   const Follower* follower = logs.Of(request.shard).follower();
   if (follower == nullptr || follower->commit() < request.first) return done({});
   const LogIndex last = std::min(follower->commit(), follower->opening().lineage.SpanEnd(request.first));
   store.Read(request.shard, {follower->MakerOf(request.first), request.first, last}, std::move(done));
+}
+
+void Read(Logs& logs, const FetchCommitted& request, Callback<std::vector<Record>> done) {
+  if (request.shard >= kSlotCount) return done({});
+  const LogIndex first = logs.store().FirstKeptOrHeld(request.shard, request.epoch, request.first);
+  if (first > request.last) return ReadKnownToHaveCommitted(logs, request, std::move(done));
+  const Extent wanted{request.epoch, first, first == request.first ? request.last : first};
+  logs.store().ReadKeptOrHeld(request.shard, wanted, std::move(done));
 }
 
 }  // namespace

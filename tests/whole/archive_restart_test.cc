@@ -1,5 +1,7 @@
 // Nodes that restart while the archive is behind.
 
+#include <fmt/core.h>
+
 #include "log/wal/log_store.h"
 #include "whole/harness/archive_script.h"
 #include "whole/harness/salvage_script.h"
@@ -67,6 +69,25 @@ TEST_F(ArchiveRestart, OfBackupsOnEmptyDisksLeavesNoHoleThoughOnlyFormerMembersH
     Start(name);
     world.RunFor(5s);
   }
+  ExpectNoHole();
+}
+
+TEST_F(ArchiveRestart, OfTheLastHoldersLeavesNoHoleThoughTheyReturnLongAfterThePlace) {
+  BeginOutage();
+  const std::vector<std::string> holders = cluster.Nodes(Role::kWrite);
+  for (int i = 0; i < 3; ++i) cluster.Add(Role::kWrite);
+  for (const std::string& name : holders) {
+    cluster.host(name).CutPower();
+    world.RunFor(8s);
+  }
+  for (const std::string& name : cluster.Nodes(Role::kBackup)) {
+    Wipe(name);
+    Start(name);
+    world.RunFor(5s);
+  }
+  archive.drive().faults() = {};
+  world.RunFor(40s);
+  StartAll(holders);
   ExpectNoHole();
 }
 
@@ -151,6 +172,43 @@ TEST_P(ArchiveRestartInHaste, LeavesNoHoleUnlessTheLogOutgrowsItsHold) {
   EXPECT_THAT(cluster.Status().value().at("archive").at("holes"), testing::Not(testing::IsEmpty()));
 }
 
+class ArchiveRestartOfMembers : public testing::TestWithParam<uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(Seed, ArchiveRestartOfMembers, testing::Range<uint64_t>(1, 5),
+                         testing::PrintToStringParamName());
+
+// Hand-offs cover records before new members have copied them, and epochs pass while the former members are down.
+TEST_P(ArchiveRestartOfMembers, InQuickSuccessionLeavesNoHole) {
+  Shape shape{.shards = 16, .writes = 5, .backups = 3};
+  shape.settings.debt_limit_bytes = 1 * kGiB;
+  shape.settings.hand_off_after = 2s;
+  Cluster cluster(GetParam(), shape);
+  sim::World& world = cluster.world();
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  ArchiveOperator archive(cluster);
+  ASSERT_TRUE(Succeeded(archive.Start()));
+  archive.drive().faults().open_fails = true;
+  for (const std::string& name : cluster.Nodes()) cluster.host(name).drive().faults().delay = 20ms;
+  const Diary diary(cluster, 10);
+  world.RunFor(3s);
+  for (int round = 0; round < 4; ++round) {
+    const std::vector<std::string> names = {fmt::format("write-{}", 2 * round % 5 + 1),
+                                            fmt::format("write-{}", (2 * round + 1) % 5 + 1),
+                                            fmt::format("backup-{}", round % 3 + 1)};
+    for (const std::string& name : names) {
+      cluster.host(name).Kill();
+      world.RunFor(1s);
+    }
+    world.RunFor(3s);
+    for (const std::string& name : names) ASSERT_TRUE(Succeeded(cluster.Start(name)));
+    world.RunFor(4s);
+  }
+  archive.drive().faults() = {};
+  ASSERT_TRUE(Succeeded(archive.AwaitPresent()));
+  EXPECT_EQ(world.counter("archive.breaks"), 0);
+  EXPECT_EQ(archive.Times().size(), 1);
+  EXPECT_TRUE(Succeeded(diary.CheckAll(archive, 7, 2s)));
+}
+
 TEST(HeldForTheArchive, AreTheCommittedRecordsOfAnEpochThatTheNextOpeningLeavesOut) {
   sim::World world(1);
   LogStore store(world.AddHost("node").Boot(), Settings(), [](ShardId, bool) {});
@@ -165,6 +223,27 @@ TEST(HeldForTheArchive, AreTheCommittedRecordsOfAnEpochThatTheNextOpeningLeavesO
   store.ReadHeld(0, 1, [&held](std::vector<Record> records) { held = std::move(records); });
   world.RunFor(1s);
   EXPECT_EQ(held.size(), 2);
+}
+
+TEST(HeldForTheArchive, AreAllThatAReleaseDropsButOnlyForWhoeverNamesTheirEpoch) {
+  sim::World world(1);
+  LogStore store(world.AddHost("node").Boot(), Settings(), [](ShardId, bool) {});
+  ASSERT_TRUE(Succeeded(store.Recover()));
+  store.HoldTrimmed(1h);
+  for (const auto& [epoch, index] : {std::pair{1U, 1U}, {1U, 2U}, {1U, 3U}, {2U, 3U}, {2U, 4U}})
+    store.Add(Record::Finish(Record::Draft(), 0, RecordKind::kWrites, {epoch}, index));
+  store.RememberCommitted(0, {{1}}, {{{{1}, 1}}}, 0);
+  store.Release(0, {{5}});
+  world.RunFor(1s);
+  std::vector<size_t> counts;
+  const auto count = [&](const std::vector<Record>& records) { counts.push_back(records.size()); };
+  store.ReadHeld(0, 3, count);
+  for (const Extent& wanted : {Extent{{1}, 1, 2}, {{2}, 2, 9}, {{2}, 4, 9}}) {
+    store.ReadKeptOrHeld(0, wanted, count);
+    world.RunFor(1s);
+  }
+  EXPECT_THAT(counts, testing::ElementsAre(0, 2, 0, 1));
+  EXPECT_EQ(store.FirstKeptOrHeld(0, {2}, 1), 3);
 }
 
 }  // namespace

@@ -3,14 +3,17 @@
 #include <fmt/core.h>
 
 #include "archive/history.h"
+#include "base/codec.h"
 #include "log/committed_log.h"
 
 namespace tercet::archive {
 namespace {
 
 constexpr Duration kFetchTimeout = 2s;
-// Long enough for a node that holds the records to get over a short fault.
+// A node that holds the records may be too busy to read them.
 constexpr Duration kGiveUpAfter = 5s;
+// Long enough for a machine to boot. The shard's later records wait meanwhile.
+constexpr Duration kKeeperAwaitedFor = 5min;
 // A log has a record each second. After a longer silence, another backup may have shipped the shard meanwhile.
 constexpr Duration kLongestSilence = 4s;
 constexpr Duration kStillFor = 3s;
@@ -116,6 +119,7 @@ void ShippedShard::Take(const Record& record) {
   proven_ = true;
   if (!writer_->Take(record)) return Break("its time was unknown or has leapt, or its epoch fell");
   context_.waiting_bytes += record.bytes().size();
+  starved_since_.reset();
 }
 
 void ShippedShard::TakeEarly() {
@@ -133,29 +137,47 @@ void ShippedShard::DropEarly() {
 void ShippedShard::Tick() {
   Follower* follower = log_.follower();
   if (follower == nullptr || follower->commit() == 0) return;
-  NoteSources(*follower);
+  NoteEpoch(*follower);
   overdue_ = std::exchange(commit_at_tick_, follower->commit());
   const Instant now = context_.runtime.Now();
   if (overdue_ != commit_at_tick_ && now - std::exchange(advanced_at_, now) > kLongestSilence) Suspend();
   if (stage_ == Stage::kProving) Prove(*follower);
   if (stage_ == Stage::kWriting && writer_->chain().salvaged < follower->opening().checkpoint.salvaged)
     Break("the shard has been salvaged");
-  if (misses_ >= sources_.size()) {
-    misses_ = 0;
-    starved_since_ = starved_since_.value_or(now);
-    const bool trimmed = Current() != nullptr && writer_->next() <= follower->covered();
-    if (trimmed && now - *starved_since_ >= kGiveUpAfter) {
-      const bool looked_again = std::exchange(starved_at_, writer_->next()) == writer_->next();
-      if (!looked_again) WidenSources();
-      looked_again ? Break("no node holds its log from that far back") : Suspend();
-    }
-  }
+  if (misses_ >= sources_.size()) GiveUpIfStarved(*follower);
   if (stage_ == Stage::kBetweenChains && context_.clock.Certain() != 0) BeginChain(*follower);
   if (Current() == nullptr) return;
-  const Lineage& lineage = follower->opening().lineage;
-  while (writer_->next() >= lineage.spans.front().first && lineage.At(writer_->next()).lost())
-    writer_->PassOver(lineage.SpanEnd(writer_->next()));
+  while (writer_->next() >= history_.spans.front().first && history_.At(writer_->next()).lost())
+    writer_->PassOver(history_.SpanEnd(writer_->next()));
   TakeEarly();
+}
+
+void ShippedShard::GiveUpIfStarved(const Follower& follower) {
+  const Instant now = context_.runtime.Now();
+  misses_ = 0;
+  if (!starved_since_) lacking_.clear();
+  starved_since_ = starved_since_.value_or(now);
+  const bool trimmed = Current() != nullptr && writer_->next() <= follower.covered();
+  if (!trimmed || now - *starved_since_ < kGiveUpAfter) return;
+  if (std::exchange(starved_at_, writer_->next()) != writer_->next()) {
+    WidenSources();
+    return Suspend();
+  }
+  if (!AwaitsKeeper() || now - *starved_since_ >= kKeeperAwaitedFor) Break("no node holds its log from that far back");
+}
+
+// Silence is no lack. The members of a record's epoch may have it, and so may those of the next, which copied it.
+bool ShippedShard::AwaitsKeeper() {
+  const size_t at = history_.SpanAt(writer_->next());
+  bool awaits = false;
+  for (const Span& span : std::span(history_.spans).subspan(at, std::min<size_t>(history_.spans.size() - at, 2))) {
+    for (const NodeId keeper : span.keepers) {
+      if (lacking_.contains(keeper) || context_.map.Find(keeper) == nullptr) continue;
+      awaits = true;
+      if (std::ranges::count(sources_, keeper) == 0) sources_.push_back(keeper);
+    }
+  }
+  return awaits;
 }
 
 void ShippedShard::Break(std::string_view why) {
@@ -181,10 +203,13 @@ void ShippedShard::BeginChain(const Follower& follower) {
   starved_since_.reset();
 }
 
-// Former members stay in the list, since they may still hold what they trimmed.
-void ShippedShard::NoteSources(const Follower& follower) {
-  if (std::exchange(sources_of_, follower.epoch()) == follower.epoch()) return;
-  std::vector<NodeId> fresh = follower.opening().lineage.Keepers();
+// Former members stay among the sources, since they may still hold what they dropped.
+void ShippedShard::NoteEpoch(const Follower& follower) {
+  if (!history_.spans.empty() && history_.spans.back().epoch == follower.epoch()) return;
+  const Opening& opening = follower.opening();
+  if (std::exchange(history_salvaged_, opening.checkpoint.salvaged) != opening.checkpoint.salvaged) history_ = {};
+  history_ = opening.lineage.ReachingBack(history_, writer_ ? writer_->next() : follower.covered() + 1);
+  std::vector<NodeId> fresh = opening.lineage.Keepers();
   std::ranges::reverse(fresh);
   fresh.push_back(context_.peers.self().node);
   for (const NodeId node : fresh) {
@@ -208,9 +233,16 @@ bool ShippedShard::wants_fetch() {
 void ShippedShard::Fetch(Task done) {
   fetching_ = true;
   const NodeId source = sources_.front();
-  const FetchCommitted request{shard_, writer_->chain().salvaged, writer_->next()};
-  auto take = life_.Bind([this, chain = writer_->chain().id](const Result<std::vector<Bytes>>& reply) {
+  FetchCommitted request{shard_, writer_->chain().salvaged, writer_->next()};
+  // A record has committed if a later one of its epoch has, unless a salvage left a gap between them.
+  const Span& span = history_.At(request.first);
+  if (history_salvaged_ == request.salvaged && (request.first >= span.first || span.epoch >= request.salvaged)) {
+    request.epoch = span.epoch;
+    request.last = std::min(history_.SpanEnd(request.first), commit_at_tick_);
+  }
+  auto take = life_.Bind([this, source, chain = writer_->chain().id](const Result<std::vector<Bytes>>& reply) {
     fetching_ = false;
+    if (reply) lacking_.insert(source);
     if (writer_ && writer_->chain().id == chain) OnFetched(reply.value_or(std::vector<Bytes>()));
   });
   context_.peers.Call(
@@ -227,6 +259,7 @@ void ShippedShard::OnFetched(const std::vector<Bytes>& records) {
   for (const Bytes& bytes : records) {
     const Result<Record> record = Record::Parse(bytes);
     if (!record || record->shard() != shard_) break;
+    if (record->index() > writer_->next() && !ReachBackBy(*record)) break;
     Take(*record);
     ++sound;
   }
@@ -239,6 +272,20 @@ void ShippedShard::OnFetched(const std::vector<Bytes>& records) {
   misses_ = 0;
   starved_since_.reset();
   TakeEarly();
+}
+
+// Returns whether the record is the opening of the first epoch that is known, and names earlier ones.
+bool ShippedShard::ReachBackBy(const Record& record) {
+  const Span first = history_.spans.front();
+  if (record.kind() != RecordKind::kOpen || record.epoch() != first.epoch) return false;
+  const Result<Opening> opening = Decode<Opening>(record.body());
+  if (!opening || !opening->well_formed()) return false;
+  history_ = history_.ReachingBack(opening->lineage, writer_->next());
+  for (const NodeId keeper : history_.At(writer_->next()).keepers) {
+    std::erase(sources_, keeper);
+    sources_.push_front(keeper);
+  }
+  return history_.spans.front().first < first.first;
 }
 
 }  // namespace tercet::archive

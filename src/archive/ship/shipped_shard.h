@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "archive/ship/audit.h"
 #include "archive/ship/chain_writer.h"
@@ -76,9 +77,12 @@ class ShippedShard {
   void Take(const Record& record);
   void TakeEarly();
   void DropEarly();
-  void NoteSources(const Follower& follower);
+  void NoteEpoch(const Follower& follower);
+  void GiveUpIfStarved(const Follower& follower);
+  bool AwaitsKeeper();
   void WidenSources();
   void OnFetched(const std::vector<Bytes>& records);
+  bool ReachBackBy(const Record& record);
 
   ShipContext& context_;
   const ShardId shard_;
@@ -103,11 +107,14 @@ class ShippedShard {
   Instant advanced_at_ = context_.runtime.Now();
   LogIndex overdue_ = 0;        // It should have been given the records up to here by now.
   std::deque<NodeId> sources_;  // The next to ask is first.
-  Epoch sources_of_;
+  // Which epoch's record has committed at each index. It reaches back to the chain's end as open records are fetched.
+  Lineage history_;
+  Epoch history_salvaged_;
   bool fetching_ = false;
   size_t misses_ = 0;  // In a row, and since the last tick at which every source had missed.
   std::optional<Instant> starved_since_;
-  LogIndex starved_at_ = 0;  // It has looked again whether another backup has shipped this record.
+  std::set<NodeId> lacking_;  // They have answered since then.
+  LogIndex starved_at_ = 0;   // It has looked again whether another backup has shipped this record.
   Lifetime life_;
 };
 

@@ -2,34 +2,50 @@
 
 namespace tercet {
 
-void HeldLog::Note(ShardId shard, Epoch epoch, const Series& series, const Lineage& lineage, LogIndex covered,
+void HeldLog::Note(ShardId shard, const Series& series, const Extent& kept, const Lineage& lineage, LogIndex covered,
                    Instant now) {
-  if (series.empty() || series.first() > covered || !lineage.Includes(epoch, series.first())) return;
-  const LogIndex last = std::min({covered, series.last(), lineage.SpanEnd(series.first())});
-  const auto [added, fresh] = stretches_.try_emplace({shard, last}, Stretch{epoch});
-  if (!fresh) return;
-  std::vector<Location>& locations = added->second.locations;
-  locations.reserve(last - series.first() + 1);
-  for (LogIndex index = series.first(); index <= last; ++index) {
-    const Location* location = series.Find(index);
-    locations.push_back(location != nullptr ? *location : Location{});
+  if (series.empty() || (kept.first <= series.first() && series.last() <= kept.last)) return;
+  std::vector<Stretch> dropped;
+  series.ForEach([&](LogIndex index, Location location) {
+    if (kept.first <= index && index <= kept.last) return;
+    if (dropped.empty() || dropped.back().first + dropped.back().locations.size() != index) {
+      const bool included = !lineage.spans.empty() && lineage.Includes(kept.epoch, index);
+      dropped.push_back({kept.epoch, index, included ? std::min(covered, lineage.SpanEnd(index)) : 0});
+    }
+    dropped.back().locations.push_back(location);
+  });
+  for (Stretch& stretch : dropped) {
+    const Key key{shard, stretch.first + stretch.locations.size() - 1, ++serial_};
+    stretch.locations.shrink_to_fit();
+    records_ += stretch.locations.size();
+    stretches_.emplace(key, std::move(stretch));
+    by_age_.emplace_back(now, key);
   }
-  records_ += locations.size();
-  by_age_.emplace_back(now, added->first);
   while (records_ > most_records_) ForgetOldest();
 }
 
-HeldLog::Found HeldLog::Find(ShardId shard, LogIndex first) const {
-  const auto found = stretches_.lower_bound({shard, first});
-  if (found == stretches_.end() || found->first.first != shard) return {};
-  const LogIndex count = found->first.second - first + 1;
-  const Stretch& stretch = found->second;
-  if (count > stretch.locations.size()) return {};
-  return {stretch.epoch, std::span(stretch.locations).last(count)};
+HeldLog::Found HeldLog::Find(ShardId shard, Epoch epoch, LogIndex first) const {
+  Found found;
+  for (auto at = stretches_.lower_bound({shard, first});
+       at != stretches_.end() && at->first.shard == shard && found.first != first; ++at) {
+    const auto& [key, stretch] = *at;
+    if (stretch.epoch == epoch && (found.locations.empty() || stretch.first < found.first))
+      found = stretch.Part(std::max(first, stretch.first), key.last);
+  }
+  return found;
+}
+
+HeldLog::Found HeldLog::FindCommitted(ShardId shard, LogIndex first) const {
+  for (auto at = stretches_.lower_bound({shard, first}); at != stretches_.end() && at->first.shard == shard; ++at) {
+    const auto& [key, stretch] = *at;
+    if (stretch.first <= first && first <= stretch.committed)
+      return stretch.Part(first, std::min(key.last, stretch.committed));
+  }
+  return {};
 }
 
 void HeldLog::Forget(ShardId shard) {
-  for (auto at = stretches_.lower_bound({shard, 0}); at != stretches_.end() && at->first.first == shard;) {
+  for (auto at = stretches_.lower_bound({shard, 0}); at != stretches_.end() && at->first.shard == shard;) {
     records_ -= at->second.locations.size();
     at = stretches_.erase(at);
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <limits>
 #include <vector>
 
@@ -46,6 +47,21 @@ struct Lineage {
     return next < spans.size() ? spans[next].first - 1 : std::numeric_limits<LogIndex>::max();
   }
   bool Includes(Epoch epoch, LogIndex index) const { return At(index).epoch == epoch; }
+
+  // An opening leaves out the spans that its checkpoint covers. This takes those from the index `from` on out of an
+  // earlier lineage of the same history, if the two have a span in common.
+  Lineage ReachingBack(const Lineage& earlier, LogIndex from) const {
+    Lineage longer = *this;
+    if (earlier.spans.empty()) return longer;
+    const size_t at = earlier.SpanAt(spans.front().first);
+    const Span& shared = earlier.spans[at];
+    if (shared.lost() || shared.epoch != spans.front().epoch) return longer;
+    longer.spans.front() = shared;
+    longer.spans.insert(longer.spans.begin(),
+                        earlier.spans.begin() + static_cast<ptrdiff_t>(std::min(at, earlier.SpanAt(from))),
+                        earlier.spans.begin() + static_cast<ptrdiff_t>(at));
+    return longer;
+  }
 
   // Every node that may have a record, the most recent members first.
   std::vector<NodeId> Keepers() const {

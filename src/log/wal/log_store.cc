@@ -36,16 +36,6 @@ bool Decodes(const Record& record) {
   return record.kind() != RecordKind::kOpen || Decode<Opening>(record.body()).value_or(Opening{}).well_formed();
 }
 
-// An opening leaves out the spans that its checkpoint covers, though this node may not have trimmed them yet.
-Lineage ReachingBack(Lineage lineage, const Lineage& earlier, LogIndex from) {
-  const auto shared = std::ranges::find(earlier.spans, lineage.spans.front().epoch, &Span::epoch);
-  if (shared == earlier.spans.end() || shared->lost()) return lineage;
-  const auto first = earlier.spans.begin() + static_cast<ptrdiff_t>(earlier.SpanAt(from));
-  lineage.spans.front() = *shared;
-  lineage.spans.insert(lineage.spans.begin(), std::min(first, shared), shared);
-  return lineage;
-}
-
 std::vector<Location> LocationsOf(const std::vector<LogStore::Place>& places) {
   std::vector<Location> locations;
   locations.reserve(places.size());
@@ -96,17 +86,16 @@ Result<bool> LogStore::Recover(bool used, const std::function<void(const FoundRe
     const ShardMemory before = std::exchange(shard.memory, Decode<ShardMemory>(record.body()).value());
     if (shard.memory.salvaged != before.salvaged) held_.Forget(record.shard());
     if (hold_for_ == 0s && !shard.memory.held.spans.empty()) HoldTrimmed(kHoldUntilTold);
-    if (shard.memory.trimmed > before.trimmed) Hold(record.shard());
     shard.synced_trim = shard.memory.trimmed;
     const Location replaced = std::exchange(shard.memory_location, location);
     if (replaced.segment != 0) wal_.Release(replaced);
-    Trim(shard);
+    Trim(record.shard());
     return true;
   });
   for (const ShardId id : shards_.ids()) {
     Shard& shard = Of(id);
     std::erase_if(shard.memory.set_aside, [this](SegmentId segment) { return !wal_.SetAside(segment); });
-    Trim(shard);
+    Trim(id);
   }
   return damaged;
 }
@@ -269,20 +258,30 @@ void LogStore::HoldTrimmed(Duration hold_for) {
   wal_.HoldEmptySegments(hold_for, debt_limit_bytes_ / kHeldShareOfDebt);
 }
 
-void LogStore::Hold(ShardId id) {
-  const Shard& shard = Get(id);
-  if (shard.memory.held.spans.empty()) return;
-  for (const auto& [epoch, series] : shard.series)
-    held_.Note(id, epoch, series, shard.memory.held, shard.memory.trimmed, runtime_.Now());
+void LogStore::ReadHeld(ShardId shard, LogIndex first, Callback<std::vector<Record>> done) {
+  ReadHeld(shard, held_.FindCommitted(shard, first), kNoEnd, std::move(done));
 }
 
-void LogStore::ReadHeld(ShardId shard, LogIndex first, Callback<std::vector<Record>> done) {
-  const HeldLog::Found found = held_.Find(shard, first);
+void LogStore::ReadHeld(ShardId shard, const HeldLog::Found& found, LogIndex last, Callback<std::vector<Record>> done) {
   const auto find = [&](LogIndex index) {
-    const size_t at = index - first;
-    return at < found.locations.size() && found.locations[at].segment != 0 ? IfSynced(&found.locations[at]) : nullptr;
+    const size_t at = index - found.first;
+    return at < found.locations.size() ? IfSynced(&found.locations[at]) : nullptr;
   };
-  ReadFound(shard, {found.epoch, first, kNoEnd}, find, &LogStore::ReadPlaces, std::move(done));
+  ReadFound(shard, {found.epoch, found.first, last}, find, &LogStore::ReadPlaces, std::move(done));
+}
+
+LogIndex LogStore::FirstKeptOrHeld(ShardId shard, Epoch epoch, LogIndex from) const {
+  if (FindReadable(shard, epoch, from) != nullptr) return from;
+  const HeldLog::Found held = held_.Find(shard, epoch, from);
+  const auto kept = Get(shard).series.find(epoch);
+  const bool keeps_later = kept != Get(shard).series.end() && !kept->second.empty() && kept->second.first() > from;
+  return std::min(held.locations.empty() ? kNoEnd : held.first, keeps_later ? kept->second.first() : kNoEnd);
+}
+
+void LogStore::ReadKeptOrHeld(ShardId shard, const Extent& wanted, Callback<std::vector<Record>> done) {
+  if (FindReadable(shard, wanted.epoch, wanted.first) != nullptr) return Read(shard, wanted, std::move(done));
+  const HeldLog::Found found = held_.Find(shard, wanted.epoch, wanted.first);
+  ReadHeld(shard, found.first == wanted.first ? found : HeldLog::Found(), wanted.last, std::move(done));
 }
 
 bool LogStore::StillAt(const Place& place) const {
@@ -382,17 +381,16 @@ void LogStore::RememberCommitted(ShardId id, const Placement& placement, const L
       for (const Span& span : lineage.spans) {
         if (span.epoch == epoch) last = lineage.SpanEnd(span.first);
       }
-      series.KeepOnly(0, last, [&](Location location) { Drop(shard, location); });
+      KeepOnly(id, series, {epoch, 0, last});
     }
   }
-  shard.memory.held = hold_for_ > 0s ? ReachingBack(lineage, shard.memory.held, shard.memory.trimmed + 1) : Lineage();
+  shard.memory.held = hold_for_ > 0s ? lineage.ReachingBack(shard.memory.held, shard.memory.trimmed + 1) : Lineage();
   if (covered > shard.memory.trimmed) {
     shard.memory.trimmed = covered;
-    Hold(id);
     set_aside_.Forget(id, covered);
   }
   wal_.AtPace(later ? SyncPace::kNow : SyncPace::kLate, [&] { SaveMemory(id); });
-  Trim(shard);
+  Trim(id);
 }
 
 uint64_t LogStore::BytesUpTo(ShardId id, LogIndex last) const {
@@ -450,10 +448,15 @@ void LogStore::RememberSalvage(ShardId id, Epoch salvaged, const Lineage& lineag
   SaveMemory(id);
 }
 
-void LogStore::Trim(Shard& shard) {
-  for (auto& [epoch, series] : shard.series) {
-    series.KeepOnly(shard.memory.trimmed + 1, kNoEnd, [&](Location location) { Drop(shard, location); });
-  }
+void LogStore::KeepOnly(ShardId id, Series& series, const Extent& kept) {
+  Shard& shard = Of(id);
+  if (hold_for_ > 0s) held_.Note(id, series, kept, shard.memory.held, shard.memory.trimmed, runtime_.Now());
+  series.KeepOnly(kept.first, kept.last, [&](Location location) { Drop(shard, location); });
+}
+
+void LogStore::Trim(ShardId id) {
+  Shard& shard = Of(id);
+  for (auto& [epoch, series] : shard.series) KeepOnly(id, series, {epoch, shard.memory.trimmed + 1, kNoEnd});
   shard.tail->room = {};
   std::erase_if(shard.series, [](const auto& entry) { return entry.second.empty(); });
 }
@@ -467,9 +470,9 @@ void LogStore::Release(ShardId id, const Placement& active) {
     SaveMemory(id);
   }
   for (auto& [epoch, series] : shard.series) {
-    if (epoch <= active.epoch) series.KeepOnly(0, 0, [&](Location location) { Drop(shard, location); });
+    if (epoch <= active.epoch) KeepOnly(id, series, {epoch, 0, 0});
   }
-  Trim(shard);
+  Trim(id);
 }
 
 EpochHolding LogStore::Holding(ShardId id, Epoch epoch) const {

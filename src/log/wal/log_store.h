@@ -87,11 +87,15 @@ class LogStore {
   // The steps of a read of many shards. Null unless the record is here, synced, and not known to be damaged.
   const Location* FindReadable(ShardId shard, Epoch epoch, LogIndex index) const;
   void ReadPlaces(std::vector<Place> places, Callback<Wal::Reading> done);
-  // Keeps trimmed records readable for this long, within a quarter of `debt_limit_bytes`, and until the process ends.
+  // Keeps dropped records readable for this long, within a quarter of `debt_limit_bytes`.
   // They count as nobody's debt or copy. To be repeated about once a second.
   void HoldTrimmed(Duration hold_for);
-  // As Read, for those. They have all committed.
+  // As Read, for those of them that it knows to have committed.
   void ReadHeld(ShardId shard, LogIndex first, Callback<std::vector<Record>> done);
+  // As Read, for those and for the log's own.
+  void ReadKeptOrHeld(ShardId shard, const Extent& wanted, Callback<std::vector<Record>> done);
+  // `from`, if that would give the record. Otherwise the first of a later stretch of the epoch, or the highest index.
+  LogIndex FirstKeptOrHeld(ShardId shard, Epoch epoch, LogIndex from) const;
 
   const ShardMemory& memory(ShardId shard) const;
   // The latest epoch that its memory or its records show it to have been sealed by, or to have joined.
@@ -175,9 +179,9 @@ class LogStore {
   void Index(Shard& shard, const Record& record, Location location);
   void Drop(Shard& shard, Location location);
   void Activate(Shard& shard, const Placement& placement);
-  // To be called before each Trim to a later index.
-  void Hold(ShardId id);
-  void Trim(Shard& shard);
+  // Every record that leaves the log leaves here, so that none escapes the hold for the archive.
+  void KeepOnly(ShardId id, Series& series, const Extent& kept);
+  void Trim(ShardId id);
   void SaveMemory(ShardId id);
   uint64_t BytesUpTo(ShardId id, LogIndex last) const;
   void AnnounceSynced();
@@ -192,6 +196,7 @@ class LogStore {
   template <class Finder>
   void ReadFound(ShardId shard, const Extent& wanted, const Finder& find, Reader reader,
                  Callback<std::vector<Record>> done);
+  void ReadHeld(ShardId shard, const HeldLog::Found& found, LogIndex last, Callback<std::vector<Record>> done);
   void ReadSetAside(std::vector<Place> places, Callback<Wal::Reading> done);
 
   Runtime& runtime_;
