@@ -187,7 +187,8 @@ Result<Bytes> Repository::ReadHead(const std::string& path) const {
   return Bytes(std::move(*bytes)).Slice(sizeof(Header), header.content_bytes);
 }
 
-Result<> Repository::Write(const std::string& path, std::string_view content, std::span<const std::string> rest) const {
+Result<> Repository::Write(const std::string& path, std::string_view content, std::span<const std::string> rest,
+                           SentBytes* sent) const {
   std::string head(RawBytes(Header{.cluster_id = label_.cluster_id,
                                    .path_checksum = Checksum(path),
                                    .content_bytes = static_cast<uint32_t>(content.size())}));
@@ -195,6 +196,7 @@ Result<> Repository::Write(const std::string& path, std::string_view content, st
   head.replace(0, sizeof(Header::checksum), RawBytes(ChecksumOfHead(head)));
   const auto writer = Create(path);
   if (!writer) return Fail(writer.error());
+  (*writer)->CountIn(sent);
   const uint64_t gathered_bytes = store_->width() > 1 ? kWideAppendBytes : 0;
   std::string gathered = std::move(head);
   for (const std::string& bytes : rest) {
@@ -352,9 +354,9 @@ Result<> Repository::ReadFile(ShardId shard, const ArchivedFile& file,
   return {};
 }
 
-Result<> Repository::WriteLog(const LogName& name, const Contents& contents,
-                              std::span<const std::string> bodies) const {
-  return Write(name.Path(), Encode(contents), bodies);
+Result<> Repository::WriteLog(const LogName& name, const Contents& contents, std::span<const std::string> bodies,
+                              SentBytes* sent) const {
+  return Write(name.Path(), Encode(contents), bodies, sent);
 }
 
 Result<std::vector<Piece>> Repository::ReadContents(const LogName& name) const {

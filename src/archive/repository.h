@@ -126,7 +126,8 @@ class Repository {
     return ReadExactly(file.Path(shard), offset, size);
   }
 
-  Result<> WriteLog(const LogName& name, const Contents& contents, std::span<const std::string> bodies) const;
+  Result<> WriteLog(const LogName& name, const Contents& contents, std::span<const std::string> bodies,
+                    SentBytes* sent = nullptr) const;
   Result<std::vector<Piece>> ReadContents(const LogName& name) const;
   Result<std::vector<Record>> ReadRecords(const Piece& piece) const;
   // The same for several pieces of one object, in their order, with a single read.
@@ -170,7 +171,8 @@ class Repository {
   // Fails if a place with no label has what is left of another cluster's archive.
   Result<> CheckUnlabelled() const;
   Result<Snapshot> ReadSnapshotAt(const std::string& path) const;
-  Result<> Write(const std::string& path, std::string_view content, std::span<const std::string> rest = {}) const;
+  Result<> Write(const std::string& path, std::string_view content, std::span<const std::string> rest = {},
+                 SentBytes* sent = nullptr) const;
 
   const std::shared_ptr<ObjectStore> store_;
   const std::string name_;

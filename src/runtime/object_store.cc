@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <atomic>
 
+#include "base/units.h"
+
 namespace tercet {
 namespace {
 
@@ -23,7 +25,16 @@ class FileWriter final : public ObjectWriter {
   }
 
   Result<> Append(std::string_view bytes) override {
-    return file_->Write(std::exchange(size_, size_ + bytes.size()), bytes);
+    if (sent() == nullptr) return Write(bytes);
+    // A write only fills the cache, so the bytes count once they are on their way from there.
+    while (!bytes.empty()) {
+      const std::string_view piece = bytes.substr(0, kCountedBytes - size_ % kCountedBytes);
+      bytes.remove_prefix(piece.size());
+      if (Result<> written = Write(piece); !written || size_ % kCountedBytes != 0) return written;
+      if (Result<> started = file_->WriteBack(size_); !started) return started;
+      *sent() += kCountedBytes;
+    }
+    return {};
   }
 
   Result<> Finish() override {
@@ -34,6 +45,10 @@ class FileWriter final : public ObjectWriter {
   }
 
  private:
+  static constexpr uint64_t kCountedBytes = 1 * kMiB;
+
+  Result<> Write(std::string_view bytes) { return file_->Write(std::exchange(size_, size_ + bytes.size()), bytes); }
+
   Disk& disk_;
   std::unique_ptr<File> file_;
   const std::string draft_;

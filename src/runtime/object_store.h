@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -11,6 +12,9 @@
 
 namespace tercet {
 
+// Rises while an object's bytes leave the machine, for another thread to see.
+using SentBytes = std::atomic<uint64_t>;
+
 // An object that is being made. Nobody sees it before Finish, and it leaves nothing behind if it is destroyed first.
 class ObjectWriter {
  public:
@@ -19,6 +23,14 @@ class ObjectWriter {
   virtual Result<> Append(std::string_view bytes) = 0;
   // Makes it durable, in place of any object of its name.
   virtual Result<> Finish() = 0;
+  // Unless it is null, `sent` must outlive the writer.
+  void CountIn(SentBytes* sent) { sent_ = sent; }
+
+ protected:
+  SentBytes* sent() const { return sent_; }
+
+ private:
+  SentBytes* sent_ = nullptr;
 };
 
 // Named objects outside the cluster, which several processes share. A name is a path, with folders between slashes.

@@ -14,7 +14,6 @@ namespace {
 constexpr Duration kTick = 250ms;
 constexpr Duration kLogTick = 50ms;
 constexpr Duration kRetryAfter = 1s;
-constexpr Duration kStalledAfter = 2s;
 constexpr Duration kSilentAfter = 10s;
 constexpr Duration kSweepRetryAfter = 10s;
 constexpr Duration kLongestBetweenSweeps = 15min;
@@ -104,6 +103,7 @@ Result<> Shipper::CheckPlaceAnswers() const {
   for (const Job job : {Job::kCheck, Job::kLog}) {
     const std::optional<Instant>& since = jobs_.at(static_cast<size_t>(job)).running_since;
     if (!since || parts_.runtime.Now() - *since <= kSilentAfter) continue;
+    if (job == Job::kLog && headway_.Silence(parts_.runtime.Now()) <= kSilentAfter) continue;
     return Fail(Code::kUnavailable,
                 fmt::format("{} has not answered for over {}", parts_.order.place, FormatDuration(kSilentAfter)));
   }
@@ -118,33 +118,27 @@ void Shipper::OnAsk(CheckShare share, Responder<CheckShare> respond) {
 
 bool Shipper::MayBegin(Job job) { return !state(job).running_since && parts_.runtime.Now() >= state(job).not_before; }
 
-bool Shipper::Stalled(Job job) const {
-  const std::optional<Instant>& since = jobs_.at(static_cast<size_t>(job)).trying_since;
-  return since && parts_.runtime.Now() - *since > kStalledAfter;
-}
-
 // Finding where many shards stand takes long. If that counted against a backup that ships others meanwhile, two would
 // stand in for each other for ever.
 bool Shipper::NeedsStandIn() const {
-  const bool works = log_written_at_ && parts_.runtime.Now() - *log_written_at_ < kSilentAfter &&
-                     jobs_.at(static_cast<size_t>(Job::kResume)).error.empty();
-  return Stalled(Job::kLog) || (Stalled(Job::kResume) && !works);
+  const Instant now = parts_.runtime.Now();
+  const JobState& resume = jobs_.at(static_cast<size_t>(Job::kResume));
+  const bool works = (outgoing_ || (log_written_at_ && now - *log_written_at_ < kSilentAfter)) && resume.error.empty();
+  const bool searches = resume.trying_since && now - *resume.trying_since > LogHeadway::kStalledAfter;
+  return headway_.Stalled(now) || headway_.losing_ground() || (searches && !works);
 }
 
 template <class Done>
 auto Shipper::Running(Job job, Done done) {
   state(job).running_since = parts_.runtime.Now();
   if (!state(job).trying_since) state(job).trying_since = parts_.runtime.Now();
-  return life_.Bind([this, job, &state = state(job), done = std::move(done)](const auto& result) {
+  return life_.Bind([this, &state = state(job), done = std::move(done)](const auto& result) {
     state.running_since.reset();
     if (!result) {
       parts_.runtime.Count("archive.errors");
       if (state.error.empty()) parts_.runtime.Log(Severity::kWarning, "can't archive: " + result.error().message);
       state.not_before = parts_.runtime.Now() + kRetryAfter;
     }
-    // Another backup may have taken the chains further meanwhile.
-    if (result && job == Job::kLog && Stalled(job))
-      shards_.ForEach([](ShardId, ShippedShard& shard) { shard.Suspend(); });
     if (result) state.trying_since.reset();
     state.error = result ? "" : result.error().message;
     done(result);
@@ -162,13 +156,7 @@ void Shipper::Tick() {
   if (!checked_) return Check();
   if (!parts_.order.on()) return;
   DropSpareSnapshot();
-  for (ShardId shard = 0; shard < parts_.map.shards.size(); ++shard) {
-    if (ShipperOf(shard) == parts_.peers.self()) {
-      shards_.Get(shard, context_, shard).Tick();
-    } else {
-      shards_.Take(shard);
-    }
-  }
+  ChooseShards();
   if (shards_.Find(0) == nullptr || !parts_.order.snapshot_due || parts_.order.snapshot != cut_for_) {
     draft_check_.reset();
     checked_draft_.reset();
@@ -207,15 +195,16 @@ void Shipper::NoteIfBehind() {
   });
 }
 
-std::optional<Process> Shipper::ShipperOf(ShardId shard) const {
-  const std::optional<Placement>& active = parts_.map.shards[shard].active;
-  if (!active) return std::nullopt;
-  const auto first = std::ranges::find_if(active->backups, [this](const Process& backup) {
-    if (backup != parts_.peers.self() && std::ranges::count(parts_.cut_off, backup.node) != 0) return false;
-    const NodeInfo* node = parts_.map.Find(backup.node);
-    return node != nullptr && node->up && node->process == backup;
-  });
-  return first != active->backups.end() ? std::optional(*first) : std::nullopt;
+void Shipper::ChooseShards() {
+  stand_ins_.Hear(parts_.cut_off, NeedsStandIn(), parts_.runtime.Now());
+  for (ShardId shard = 0; shard < parts_.map.shards.size(); ++shard) {
+    if (stand_ins_.Ships(shard, shards_.Find(shard) != nullptr && !headway_.losing_ground())) {
+      shards_.Get(shard, context_, shard).Tick();
+      if (stand_ins_.HasStandIn(shard)) stood_in_for_.insert(shard);
+    } else {
+      shards_.Take(shard);
+    }
+  }
 }
 
 ChainWriter* Shipper::WriterOf(ShardId shard, uint64_t chain) {
@@ -271,27 +260,43 @@ void Shipper::Fetch() {
 }
 
 void Shipper::ShipLog() {
+  headway_.Look(parts_.runtime.Now());
   if (foreign_ || !MayBegin(Job::kLog)) return;
   if (!outgoing_) CutLog();
   if (!outgoing_) return;
-  const auto write = [object = outgoing_, self = parts_.peers.self().node](const Repository& place) {
+  const auto write = [object = outgoing_, self = parts_.peers.self().node,
+                      sent = headway_.BeginTry(parts_.runtime.Now())](const Repository& place) {
     return place.CheckLabel()
-        .and_then([&] { return place.WriteLog(object->name, object->contents, object->bodies); })
+        .and_then([&] {
+          ++*sent;  // A reply is a move too.
+          return place.WriteLog(object->name, object->contents, object->bodies, sent.get());
+        })
         .map([&] {
+          ++*sent;
           std::ignore = place.WriteReceipt(self, {object->name, object->contents.sections.front(), true});
         });
   };
   Begin(Job::kLog, write, [this](const Result<>& written) {
-    if (!written) return;
-    log_written_at_ = parts_.runtime.Now();
-    for (const Section& section : outgoing_->contents.sections) {
-      shipped_bytes_ += section.bytes;
-      if (ShippedShard* shard = shards_.Find(section.shard)) shard->OnArchived(section);
-    }
-    outgoing_.reset();
-    ShipLog();
-    Fetch();
+    if (written) OnLogWritten();
   });
+}
+
+void Shipper::OnLogWritten() {
+  log_written_at_ = parts_.runtime.Now();
+  uint64_t bytes = 0;
+  for (const Section& section : outgoing_->contents.sections) {
+    bytes += section.bytes;
+    if (ShippedShard* shard = shards_.Find(section.shard)) shard->OnArchived(section);
+  }
+  shipped_bytes_ += bytes;
+  outgoing_.reset();
+  const bool slow = headway_.OnWritten(bytes, !context_.has_room(), *log_written_at_) > LogHeadway::kStalledAfter;
+  // A stand-in may have taken these chains further meanwhile.
+  for (const ShardId id : std::exchange(stood_in_for_, {})) {
+    if (ShippedShard* shard = shards_.Find(id); shard != nullptr && slow) shard->Suspend();
+  }
+  ShipLog();
+  Fetch();
 }
 
 void Shipper::CutLog() {
@@ -463,7 +468,7 @@ void Shipper::CheckDraft(Snapshot draft) {
   const bool shared = features::kSharedSnapshotChecks.In(parts_.version());
   std::vector<NodeId> checkers(draft.shards.size());
   for (ShardId shard = 0; shard < checkers.size(); ++shard)
-    checkers[shard] = (shared ? ShipperOf(shard).value_or(self) : self).node;
+    checkers[shard] = (shared ? stand_ins_.ShipperOf(shard).value_or(self) : self).node;
   draft_check_ = std::make_unique<SharedCheck>(parts_.runtime, parts_.peers, run(), std::move(draft), checkers,
                                                std::bind_front(&Shipper::OnDraftChecked, this));
 }

@@ -2,12 +2,15 @@
 
 #include <array>
 #include <map>
+#include <set>
 
 #include "archive/ship/audit.h"
 #include "archive/ship/fence_watch.h"
+#include "archive/ship/log_headway.h"
 #include "archive/ship/shared_check.h"
 #include "archive/ship/shipped_shard.h"
 #include "archive/ship/snapshot_writer.h"
+#include "archive/ship/stand_ins.h"
 #include "archive/ship/uploader.h"
 #include "base/version.h"
 
@@ -43,7 +46,10 @@ class Shipper {
 
   uint64_t run() const { return context_.run; }
   void OnApplied(const Record& record) {
-    if (ShippedShard* shard = shards_.Find(record.shard())) shard->OnApplied(record);
+    ShippedShard* shard = shards_.Find(record.shard());
+    if (shard == nullptr) return;
+    headway_.OnOwed(record.bytes().size());
+    shard->OnApplied(record);
   }
   void OnAsk(CheckShare share, Responder<CheckShare> respond);
   void Describe(ArchiveReport& report) const;
@@ -74,20 +80,19 @@ class Shipper {
   template <class Work, class Done>
   void Begin(Job job, Work work, Done done);
 
-  // Whether it has tried for so long that another backup should stand in.
-  bool Stalled(Job job) const;
   bool NeedsStandIn() const;
   // An error if the place has long left a call unanswered.
   Result<> CheckPlaceAnswers() const;
   void Tick();
   void NoteForeignHistory();
   void NoteIfBehind();
-  std::optional<Process> ShipperOf(ShardId shard) const;
+  void ChooseShards();
   ChainWriter* WriterOf(ShardId shard, uint64_t chain);
   void Check();
   void Resume();
   void Fetch();
   void ShipLog();
+  void OnLogWritten();
   void CutLog();
   std::shared_ptr<BaseUpload> ChooseBase();
   void PublishBases();
@@ -111,6 +116,9 @@ class Shipper {
   bool behind_ = false;  // It stalled before it had a chain that can be read, so a stand-in must go on until it has.
   const Instant began_ = parts_.runtime.Now();
   uint64_t shipped_bytes_ = 0;
+  LogHeadway headway_;
+  StandIns stand_ins_{parts_.map, parts_.peers.self()};
+  std::set<ShardId> stood_in_for_;  // Since it last wrote a log object.
 
   size_t fetches_ = 0;
   size_t fetch_turn_ = 0;

@@ -19,6 +19,9 @@ namespace http = boost::beast::http;
 
 constexpr timeval kLongestSilence{.tv_sec = 20};
 constexpr size_t kReadBytes = 64 * kKiB;
+// The kernel takes no more than this ahead of the link, so that a send which returns shows that bytes move.
+constexpr int kMostUnsentBytes = 128 * 1024;
+constexpr size_t kCountedSendBytes = 64 * kKiB;
 constexpr uint64_t kMostReplyBytes = 1 * kGiB;
 
 // A socket's timeout shows as one of these two.
@@ -38,6 +41,7 @@ Result<Fd> Connect(Address server) {
     if (!socket) return SystemFailure("can't make a socket");
     const int on = 1;
     setsockopt(socket.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof(on));
+    setsockopt(socket.get(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMostUnsentBytes, sizeof(kMostUnsentBytes));
     for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO})
       setsockopt(socket.get(), SOL_SOCKET, option, &kLongestSilence, sizeof(kLongestSilence));
     if (connect(socket.get(), endpoint.raw(), endpoint.size) == 0) return socket;
@@ -81,14 +85,17 @@ Result<> HttpConnection::StartTls(const std::string& host, const std::string& ca
 }
 
 // With a timeout on the socket, even a stop and a continuation of the process interrupt a call.
-Result<> HttpConnection::Send(std::string_view bytes) {
+Result<> HttpConnection::Send(std::string_view bytes, SentBytes* count) {
   while (!bytes.empty()) {
     ERR_clear_error();
     errno = 0;
-    const ssize_t sent = tls_ ? SSL_write(tls_.get(), bytes.data(), static_cast<int>(std::min(bytes.size(), kGiB)))
-                              : send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+    const size_t size = std::min(bytes.size(), count != nullptr ? kCountedSendBytes : kGiB);
+    const ssize_t sent = tls_ ? SSL_write(tls_.get(), bytes.data(), static_cast<int>(size))
+                              : send(socket_.get(), bytes.data(), size, MSG_NOSIGNAL);
     if (sent <= 0 && errno != EINTR) return Broken(errno);
-    bytes.remove_prefix(std::max<ssize_t>(sent, 0));
+    if (sent <= 0) continue;
+    bytes.remove_prefix(sent);
+    if (count != nullptr) *count += sent;
   }
   return {};
 }
@@ -111,7 +118,7 @@ Result<HttpReply> HttpConnection::Exchange(const HttpRequest& request) {
       fmt::format("{} {} HTTP/1.1\r\ncontent-length: {}\r\n", request.method, request.target, request.body.size());
   for (const auto& [name, value] : request.headers) head += fmt::format("{}: {}\r\n", name, value);
   // A server may refuse a request and hang up before it has all of it, and its reply then says why.
-  const Result<> sent = Send(head + "\r\n").and_then([&] { return Send(request.body); });
+  const Result<> sent = Send(head + "\r\n").and_then([&] { return Send(request.body, request.sent); });
 
   std::vector<char> buffer(kReadBytes);
   std::string input;

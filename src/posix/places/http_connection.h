@@ -9,6 +9,7 @@
 
 #include "posix/fd.h"
 #include "runtime/network.h"
+#include "runtime/object_store.h"
 
 namespace tercet::posix {
 
@@ -17,6 +18,7 @@ struct HttpRequest {
   std::string target;
   std::map<std::string, std::string> headers;  // Their names are in lower case.
   std::string_view body;
+  SentBytes* sent = nullptr;  // Counts the body, unless it is null.
 };
 
 struct HttpReply {
@@ -39,7 +41,7 @@ class HttpConnection {
  private:
   HttpConnection() = default;
   Result<> StartTls(const std::string& host, const std::string& ca_file);
-  Result<> Send(std::string_view bytes);
+  Result<> Send(std::string_view bytes, SentBytes* count = nullptr);
   // Gives zero once the server has closed the connection in an orderly way.
   Result<size_t> Receive(std::span<char> into);
 

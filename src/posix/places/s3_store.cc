@@ -129,7 +129,7 @@ class S3Store final : public ObjectStore {
   // About an object, or else the bucket. Every request of this store may be repeated, so passing faults are tried
   // again.
   Result<HttpReply> Ask(const std::string& method, const std::optional<std::string>& name, const S3Query& query = {},
-                        std::string_view body = {}, const std::string& range = "") {
+                        std::string_view body = {}, const std::string& range = "", SentBytes* sent = nullptr) {
     const bool in_path = options_.addressing == S3Options::Addressing::kPath;
     const auto server =
         ServerOf(options_).map([&](const Server& plain) { return in_path ? plain : VirtualHostOf(bucket_, plain); });
@@ -141,6 +141,7 @@ class S3Store final : public ObjectStore {
       const UnixMs now = std::chrono::system_clock::now().time_since_epoch() / 1ms;
       HttpRequest request = Signed(*credentials, options_.region, now, server->authority, method, path, query, body);
       if (!range.empty()) request.headers["range"] = range;
+      request.sent = sent;
       auto reply = Exchange(*server, request).and_then([&](HttpReply got) { return Judge(method, std::move(got)); });
       // Some servers give the id "null" to objects that have no versions.
       if (reply && !reply->version_id.empty() && reply->version_id != "null") keeps_old_versions_ = true;
@@ -223,7 +224,7 @@ class S3Writer final : public ObjectWriter {
   }
 
   Result<> Finish() override {
-    if (upload_.empty()) return store_.Ask("PUT", name_, {}, buffer_).map([](const HttpReply&) {});
+    if (upload_.empty()) return store_.Ask("PUT", name_, {}, buffer_, "", sent()).map([](const HttpReply&) {});
     if (Result<> sent = buffer_.empty() ? Result<>() : SendParts(); !sent) return sent;
     const std::string list = fmt::format("<CompleteMultipartUpload>{}</CompleteMultipartUpload>", parts_);
     return store_.Ask("POST", name_, {{"uploadId", upload_}}, list).map([this](const HttpReply&) { upload_.clear(); });
@@ -245,7 +246,8 @@ class S3Writer final : public ObjectWriter {
       for (size_t i = next++; i < replies.size(); i = next++) {
         const size_t size = i + 1 < replies.size() ? part_bytes() : std::string_view::npos;
         const S3Query query{{"partNumber", std::to_string(part_count_ + i + 1)}, {"uploadId", upload_}};
-        replies[i] = store_.Ask("PUT", name_, query, std::string_view(buffer_).substr(i * part_bytes(), size));
+        replies[i] =
+            store_.Ask("PUT", name_, query, std::string_view(buffer_).substr(i * part_bytes(), size), "", sent());
       }
     });
     for (const Result<HttpReply>& reply : replies) {
