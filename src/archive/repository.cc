@@ -451,8 +451,7 @@ Result<std::vector<LogName>> Repository::ListLog(const std::string& minute) cons
   });
 }
 
-Result<> Repository::WalkLog(UnixMs from, Order order,
-                             const std::function<bool(const LogName&, const Result<std::vector<Piece>>&)>& visit,
+Result<> Repository::WalkLog(UnixMs from, Order order, const LogVisitor& visit,
                              const std::function<bool(const LogName&)>& known) const {
   const auto ordered = [order](auto names) {
     if (order == Order::kNewestFirst) std::ranges::reverse(names);
@@ -466,15 +465,21 @@ Result<> Repository::WalkLog(UnixMs from, Order order,
     auto names = ListLog(minute).map(ordered);
     if (!names) return Fail(names.error());
     std::erase_if(*names, [&](const LogName& name) { return name.time < from || (known && known(name)); });
-    Result<> walked;
-    const auto take = [&](const LogName& name, const Result<std::vector<Piece>>& pieces) {
-      if (!pieces && !IsOfObject(pieces.error())) walked = Fail(pieces.error());
-      return walked && visit(name, pieces);
-    };
-    const auto read = [this](const LogName& name) { return ReadContents(name); };
-    if (!ReadAhead(*names, read, take)) return walked;
+    const Result<bool> all = VisitLog(*names, visit);
+    if (all != true) return all.map([](bool) {});
   }
   return {};
+}
+
+Result<bool> Repository::VisitLog(const std::vector<LogName>& names, const LogVisitor& visit) const {
+  Result<> walked;
+  const auto take = [&](const LogName& name, const Result<std::vector<Piece>>& pieces) {
+    if (!pieces && !IsOfObject(pieces.error())) walked = Fail(pieces.error());
+    return walked && visit(name, pieces);
+  };
+  const bool all = ReadAhead(
+      names, [this](const LogName& name) { return ReadContents(name); }, take);
+  return walked.map([all] { return all; });
 }
 
 }  // namespace tercet::archive

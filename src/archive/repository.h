@@ -148,11 +148,13 @@ class Repository {
   Result<std::vector<LogName>> ListLog(const std::string& minute) const;
 
   enum class Order : uint8_t { kOldestFirst, kNewestFirst };
+  using LogVisitor = std::function<bool(const LogName&, const Result<std::vector<Piece>>&)>;
   // Visits the log objects from the time `from` on, for as long as `visit` returns true. It gets the error of one that
   // is damaged or has gone. Other errors end the walk. Those that are `known` are not read.
-  Result<> WalkLog(UnixMs from, Order order,
-                   const std::function<bool(const LogName&, const Result<std::vector<Piece>>&)>& visit,
+  Result<> WalkLog(UnixMs from, Order order, const LogVisitor& visit,
                    const std::function<bool(const LogName&)>& known = nullptr) const;
+  // The same for these objects. Returns whether it has visited them all.
+  Result<bool> VisitLog(const std::vector<LogName>& names, const LogVisitor& visit) const;
 
   Error Missing(const std::string& path) const { return {Code::kNotFound, Describe(path) + " is missing"}; }
   Error Damaged(const std::string& path) const { return {Code::kCorrupt, Describe(path) + " is damaged"}; }

@@ -139,6 +139,7 @@ class Drive::Handle final : public File {
 };
 
 Result<std::unique_ptr<File>> Drive::Open(const std::string& path, OpenMode mode) {
+  if (on_request_) on_request_(path);
   if (faults_.open_fails) return Fail(Code::kOverloaded, "too many open files");
   if (faults_.no_direct_writes && mode == OpenMode::kDirect) return Fail(Code::kIo, "there is no direct I/O");
   const std::string name = Normalize(path);
@@ -211,6 +212,7 @@ Result<> Drive::SyncFolder(const std::string& path) {
 }
 
 Result<std::vector<std::string>> Drive::List(const std::string& path) {
+  if (on_request_) on_request_(path);
   const std::string folder = Normalize(path);
   if (!HasFolder(folder)) return Missing(path);
   std::vector<std::string> listed;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -56,6 +57,8 @@ class Drive final : public Disk {
 
   // `sink` gets each write to any file once a sync has made it durable.
   void WatchSyncs(WriteSink sink) { on_durable_ = std::move(sink); }
+  // `sink` gets the path of each file that is opened and each folder that is listed.
+  void WatchRequests(std::function<void(const std::string&)> sink) { on_request_ = std::move(sink); }
   DiskFaults& faults() { return faults_; }
   // Those that processes have made on their event loops. ProcessDisk counts them.
   uint64_t& loop_syncs() { return loop_syncs_; }
@@ -113,6 +116,7 @@ class Drive final : public Disk {
   Random random_;
   DiskFaults faults_;
   WriteSink on_durable_;
+  std::function<void(const std::string&)> on_request_;
   std::set<std::string> folders_;
   Names names_;
   Names durable_names_;

@@ -1,5 +1,6 @@
 """The archive in an S3 that is slow, that fails for a while, or that answers in ways that are rare and allowed."""
 
+import itertools
 import os
 import signal
 import subprocess
@@ -140,6 +141,38 @@ def test_a_demotion_stays_archived_while_slow_backups_stand_in():
 
 def in_s3(s3, settings=None, **shape):
     return Cluster(Path("cluster").absolute(), settings, **shape, **dict(flag[2:].split("=") for flag in s3.flags))
+
+
+def test_after_an_outage_a_link_that_is_loaded_to_70_percent_carries_the_backlog_once():
+    def write():
+        for number in itertools.count():
+            client.set(f"{{m{number % 64}}}", os.urandom(size))
+            owed[0] += size
+            if ended.wait(max(0, began + owed[0] / (0.7 * s3.link_rate) - time.monotonic())):
+                return
+
+    def log_bytes():
+        with s3.lock:
+            return sum(len(body) for key, body in s3.objects.items() if "/log/" in key)
+
+    with MockS3() as s3, in_s3(s3, shards=16, gateway=1) as cluster:
+        cluster.run("archive", "start", f"--to={s3.place}", *s3.flags)
+        client, ended, owed, size = redis.Redis(cluster.host, cluster.port), threading.Event(), [0], 50_000
+        s3.link_rate, began = 2e6, time.monotonic()
+        s3.fault = lambda key: error(503, "SlowDown")
+        writer = threading.Thread(target=write)
+        writer.start()
+        try:
+            time.sleep(6)
+            s3.fault = lambda key: None
+            backlog = owed[0]
+            wait_until(lambda: owed[0] - log_bytes() < backlog / 2, timeout=60, what="the backlog to shrink")
+        finally:
+            ended.set()
+            writer.join()
+        cluster.run("archive", "stop")
+        assert owed[0] <= s3.link_bytes < 1.5 * owed[0]
+        assert len(listing(f"--from={s3.place}", *s3.flags)["times"]) == 1
 
 
 @pytest.mark.parametrize("way", ["locked", "wants_virtual_host"])

@@ -7,7 +7,9 @@
 namespace tercet::archive {
 namespace {
 
-// One walk through the log finds the sections of as many shards as have about this many together.
+// One walk through the log finds the sections of as many shards as have about this many together,
+constexpr uint64_t kMostPackedPieces = 4 * 1024 * 1024;
+// and this many are unpacked at a time.
 constexpr uint64_t kMostPieces = 256 * 1024;
 // What is read before it is needed takes about this much.
 constexpr uint64_t kMostEarlyBytes = 64 * kMiB;
@@ -15,22 +17,31 @@ constexpr uint64_t kMostReplayBytes = 8 * kMiB;
 
 ShardId ShardOfPlan(const Plan& plan) { return plan.route.base().shard; }
 
-Result<> FindPieces(const Repository& place, std::vector<Plan>& plans) {
+// Gives the first routes their trails, or else leaves them as they are.
+Result<> FindTrails(const Repository& place, std::deque<Route>& routes, UnixMs time) {
+  const auto objects = std::make_shared<std::vector<LogName>>();
+  std::vector<Route> walked;
   UnixMs from = UINT64_MAX;
-  for (const Plan& plan : plans) from = std::min(from, plan.route.base().log_from);
-  size_t under_way = std::ranges::count_if(plans, [](const Plan& plan) { return !plan.route.arrived(); });
+  for (uint64_t seconds = 0; walked.size() < routes.size() && seconds < kMostPackedPieces;) {
+    Route& route = walked.emplace_back(routes[walked.size()]);
+    route.trail().emplace(objects);
+    from = std::min(from, route.base().log_from);
+    seconds += (time - std::min(time, route.base().log_from)) / kSecondMs;
+  }
+  size_t under_way = std::ranges::count(walked, false, &Route::arrived);
+  const auto shard_of = [](const Route& route) { return route.base().shard; };
   Result<> found = place.WalkLog(from, Repository::Order::kOldestFirst, [&](const LogName&, const auto& pieces) {
     if (!pieces) return true;  // A route that needs this object names it.
     for (const Piece& piece : *pieces) {
-      const auto plan = std::ranges::lower_bound(plans, piece.section.shard, {}, ShardOfPlan);
-      if (plan == plans.end() || ShardOfPlan(*plan) != piece.section.shard || !plan->route.Offer(piece)) continue;
-      plan->pieces.push_back(piece);
-      under_way -= plan->route.arrived() ? 1 : 0;
+      const auto route = std::ranges::lower_bound(walked, piece.section.shard, {}, shard_of);
+      if (route == walked.end() || shard_of(*route) != piece.section.shard || !route->Offer(piece)) continue;
+      route->trail()->Add(piece);
+      under_way -= route->arrived() ? 1 : 0;
     }
     return under_way > 0;
   });
-  for (const Plan& plan : plans) found = found.and_then([&] { return plan.route.Outcome(place); });
-  return found;
+  for (const Route& route : walked) found = found.and_then([&] { return route.Outcome(place); });
+  return found.map([&] { std::ranges::move(walked, routes.begin()); });
 }
 
 // With many shards the sections are tiny, and a request for each would take hours. Neighbours come in one.
@@ -63,12 +74,16 @@ Result<> ReadSmallPieces(const Repository& place, std::vector<Plan>& plans) {
 }  // namespace
 
 Result<std::vector<Plan>> PlanSome(const Repository& place, std::deque<Route>& routes, UnixMs time) {
-  std::vector<Plan> plans;
-  for (uint64_t seconds = 0; plans.size() < routes.size() && seconds < kMostPieces;) {
-    plans.push_back({routes[plans.size()]});
-    seconds += (time - std::min(time, plans.back().route.base().log_from)) / kSecondMs;
+  if (!routes.empty() && !routes.front().trail()) {
+    if (const Result<> found = FindTrails(place, routes, time); !found) return Fail(found.error());
   }
-  return FindPieces(place, plans).and_then([&] { return ReadSmallPieces(place, plans); }).map([&] {
+  std::vector<Plan> plans;
+  for (uint64_t pieces = 0; plans.size() < routes.size() && routes[plans.size()].trail() && pieces < kMostPieces;) {
+    Plan& plan = plans.emplace_back(Plan{routes[plans.size()]});
+    plan.pieces = std::exchange(plan.route.trail(), std::nullopt)->Pieces(ShardOfPlan(plan));
+    pieces += plan.pieces.size();
+  }
+  return ReadSmallPieces(place, plans).map([&] {
     routes.erase(routes.begin(), routes.begin() + std::ssize(plans));
     return std::move(plans);
   });

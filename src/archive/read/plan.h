@@ -14,8 +14,8 @@ struct Plan {
   std::vector<std::vector<Record>> records;  // Of the first pieces, if they have been read.
 };
 
-// Takes as many of the first `routes` as one walk through the log can plan in bounded memory. They are of distinct
-// shards, in order, and lead to about `time`. Blocks.
+// Takes as many of the first `routes` as it can plan in bounded memory. One walk through the log serves many calls. The
+// routes are of distinct shards, in order, and lead to about `time`. Blocks.
 Result<std::vector<Plan>> PlanSome(const Repository& place, std::deque<Route>& routes, UnixMs time);
 
 // Applies the log from the base to the goal. Blocks.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "archive/history.h"
+#include "archive/read/trail.h"
 #include "archive/repository.h"
 
 namespace tercet::archive {
@@ -34,6 +35,9 @@ class Route {
   // Once it has seen every object: names the one that kept it from arriving.
   Result<> Outcome(const Repository& place) const;
 
+  // Where PlanSome keeps the sections of a route that it has yet to make a plan of.
+  std::optional<Trail>& trail() { return trail_; }
+
  private:
   BaseInfo base_;
   Goal goal_;
@@ -41,6 +45,7 @@ class Route {
   bool arrived_;
   std::optional<LogName> lacking_;
   History history_;
+  std::optional<Trail> trail_;
 };
 
 }  // namespace tercet::archive

@@ -4,14 +4,14 @@
 
 namespace tercet::archive {
 
-Result<Findings> AuditRoutes(const Repository& place, std::span<const Snapshot::Shard> shards) {
+Result<Flaws> AuditRoutes(const Repository& place, std::span<const Snapshot::Shard> shards, const OnStep& on_step) {
   struct Way {
     Route route;
     UnixMs unreached = 0;  // The first such second.
     Result<> outcome;
   };
-  Findings findings{.objects = shards.size()};
-  if (shards.empty()) return findings;
+  Flaws flaws;
+  if (shards.empty()) return flaws;
   std::map<ShardId, Way> ways;
   UnixMs from = UINT64_MAX;
   for (const auto& [base, position] : shards) {
@@ -19,12 +19,12 @@ Result<Findings> AuditRoutes(const Repository& place, std::span<const Snapshot::
     from = std::min(from, base.info.log_from);
   }
   const auto visit = [&](const LogName&, const Result<std::vector<Piece>>& pieces) {
-    ++findings.objects;
     if (!pieces) return true;  // A route that needs this object names it.
     for (const Piece& piece : *pieces) {
       const auto way = ways.find(piece.section.shard);
-      if (way != ways.end() && way->second.route.Offer(piece))
-        way->second.unreached = std::max(way->second.unreached, piece.section.end.second + kSecondMs);
+      if (way == ways.end() || !way->second.route.Offer(piece)) continue;
+      way->second.unreached = std::max(way->second.unreached, piece.section.end.second + kSecondMs);
+      on_step(way->first, piece.object);
     }
     return true;
   };
@@ -40,36 +40,37 @@ Result<Findings> AuditRoutes(const Repository& place, std::span<const Snapshot::
       .and_then([&] { return place.ForEach(shards.size(), judge); })
       .map([&] {
         for (const auto& [shard, way] : ways) {
-          if (!way.outcome) findings.flaws[shard] = {way.outcome.error(), way.unreached, way.route.forked()};
+          if (!way.outcome) flaws[shard] = {way.outcome.error(), way.unreached, way.route.forked()};
         }
-        return std::move(findings);
+        return std::move(flaws);
       });
 }
 
-Result<Findings> AuditChains(const Repository& place, const std::vector<Claim>& claims) {
+Result<Flaws> AuditChains(const Repository& place, const std::vector<Claim>& claims, const OnStep& on_step) {
   std::vector<std::optional<Base>> bases(claims.size());
   const Result<> read = place.ForEach(claims.size(), [&](size_t i) {
-    const auto own = [&](const BaseInfo& base) { return base.chain.id == claims[i].chain.id; };
-    return place.LatestBase(claims[i].shard, own).map([&](std::optional<Base> base) { bases[i] = std::move(base); });
+    const auto own = [&](const BaseInfo& base) { return base.chain.id == claims[i].base.chain.id; };
+    return place.LatestBase(claims[i].base.shard, own).map([&](std::optional<Base> base) {
+      bases[i] = std::move(base);
+    });
   });
   std::vector<Snapshot::Shard> based;
   for (size_t i = 0; i < claims.size(); ++i) {
     if (bases[i]) based.push_back({*bases[i], claims[i].end.index});
   }
-  Result<Findings> findings = read.and_then([&] { return AuditRoutes(place, based); });
-  if (!findings) return findings;
-  findings->objects += claims.size();
+  Result<Flaws> flaws = read.and_then([&] { return AuditRoutes(place, based, on_step); });
+  if (!flaws) return flaws;
   for (size_t i = 0; i < claims.size(); ++i) {
-    const ShardId shard = claims[i].shard;
+    const ShardId shard = claims[i].base.shard;
     if (!bases[i]) {
-      findings->flaws[shard] = {{Code::kNotFound, place.Describe(BasesFolder(shard)) + " has lost its last base"},
-                                claims[i].chain.first};
-    } else if (findings->flaws.contains(shard) && place.Lacks(bases[i]->info.Path())) {
-      findings->flaws.erase(shard);  // It has expired meanwhile.
+      (*flaws)[shard] = {{Code::kNotFound, place.Describe(BasesFolder(shard)) + " has lost its last base"},
+                         claims[i].base.chain.first};
+    } else if (flaws->contains(shard) && place.Lacks(bases[i]->info.Path())) {
+      flaws->erase(shard);  // It has expired meanwhile.
     }
   }
   // A folder that is not mounted would seem to have lost everything.
-  return place.CheckLabel().and_then([&] { return std::move(findings); });
+  return place.CheckLabel().and_then([&] { return std::move(flaws); });
 }
 
 }  // namespace tercet::archive

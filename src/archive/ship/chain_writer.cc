@@ -24,7 +24,7 @@ ChainWriter::ChainWriter(ShardId shard, const Chain& chain, UnixMs now)
     : shard_(shard),
       chain_(chain),
       taken_{chain.after},
-      cut_(chain.after),
+      cut_(taken_),
       archived_(taken_),
       last_object_{now},
       waypoints_{{chain.after, now}} {}
@@ -33,8 +33,9 @@ ChainWriter::ChainWriter(const BaseInfo& base, const Piece& end)
     : shard_(base.shard),
       chain_(base.chain),
       taken_(end.section.end),
-      cut_(taken_.index),
+      cut_(taken_),
       archived_(taken_),
+      archived_in_(end.object),
       last_object_(end.object),
       waypoints_{{base.covered, base.log_from}},
       base_(base) {}
@@ -77,15 +78,18 @@ bool ChainWriter::Take(const Record& record) {
 
 std::pair<Section, std::string> ChainWriter::Cut(const LogName& name) {
   TERCET_CHECK(has_section());
-  if (name.time >= waypoints_.back().time + kWaypointEveryMs) waypoints_.push_back({cut_, name.time});
+  // A stand-in may be ahead, and this chain may go on from one of its objects. But none is older than its seconds.
+  const UnixMs time = std::min(name.time, cut_.second);
+  if (time >= waypoints_.back().time + kWaypointEveryMs) waypoints_.push_back({cut_.index, time});
   const Section section{
-      shard_, chain_.id, std::exchange(cut_, taken_.index), taken_, std::exchange(last_object_, name), body_.size()};
+      shard_, chain_.id, std::exchange(cut_, taken_).index, taken_, std::exchange(last_object_, name), body_.size()};
   return {section, std::exchange(body_, {})};
 }
 
-void ChainWriter::OnArchived(const Section& section) {
+void ChainWriter::OnArchived(const Section& section, const LogName& object) {
   if (section.chain == chain_.id) {
     archived_ = section.end;
+    archived_in_ = object;
   } else if (section.chain == chain_.previous && !base_ && section.end.index > chain_.previous_end) {
     chain_.previous_last = section.end.second;
     chain_.previous_end = section.end.index;

@@ -21,7 +21,8 @@ class ChainWriter {
   const Chain& chain() const { return chain_; }
   LogIndex next() const { return taken_.index + 1; }
   const Position& archived() const { return archived_; }
-  bool has_base() const { return base_.has_value(); }
+  const LogName& archived_in() const { return archived_in_; }
+  const std::optional<BaseInfo>& base() const { return base_; }
   uint64_t waiting_bytes() const { return body_.size(); }
   // Whether this goes on from all that the place has, of which `found` is the end.
   bool Leads(const std::optional<ChainWriter>& found) const;
@@ -33,13 +34,13 @@ class ChainWriter {
   // Over records that a salvage gave up.
   void PassOver(LogIndex last) { taken_.index = last; }
 
-  bool has_section() const { return taken_.index > cut_; }
+  bool has_section() const { return taken_.index > cut_.index; }
   // The next object's name must have a later time than this.
   UnixMs last_object_time() const { return last_object_.time; }
   // Hands over all that waits, for the object `name`.
   std::pair<Section, std::string> Cut(const LogName& name);
   // Of any chain. An object of the one before this may have been on its way when that broke.
-  void OnArchived(const Section& section);
+  void OnArchived(const Section& section, const LogName& object);
 
   bool BaseDue(uint64_t every_ms) const {
     return !base_ || (every_ms != 0 && archived_.second >= base_->from + every_ms);
@@ -66,7 +67,7 @@ class ChainWriter {
   ArchivedShard Describe() const;
 
  private:
-  // The objects from `time` on have every record after `after`.
+  // The objects from `time` on have every record after `after`, whichever backups have written them.
   struct Waypoint {
     LogIndex after = 0;
     UnixMs time = 0;
@@ -75,8 +76,9 @@ class ChainWriter {
   const ShardId shard_;
   Chain chain_;
   Position taken_;
-  LogIndex cut_;  // Where `body_` begins.
+  Position cut_;  // Where `body_` begins.
   Position archived_;
+  LogName archived_in_;
   std::string body_;
   LogName last_object_;
   std::deque<Waypoint> waypoints_;  // Never empty.

@@ -9,19 +9,24 @@ constexpr int kFailuresOfAChecker = 3;
 
 }  // namespace
 
-SharedCheck::SharedCheck(Runtime& runtime, Peers& peers, uint64_t run, Snapshot draft,
-                         const std::vector<NodeId>& checkers, Callback<Result<std::vector<LogFinding>>> done)
+SharedCheck::SharedCheck(Runtime& runtime, Peers& peers, uint64_t run, Draft draft,
+                         Callback<Result<std::vector<LogFinding>>> done)
     : runtime_(runtime),
       peers_(peers),
-      draft_(std::move(draft)),
+      draft_(std::move(draft.snapshot)),
       done_(std::move(done)),
       findings_(draft_.shards.size()) {
   for (const auto& [base, position] : draft_.shards) {
-    shares_[checkers.at(base.info.shard)].ask.shards.push_back({base.info, position});
+    shares_[draft.checkers.at(base.info.shard)].ask.shards.push_back({base.info, position});
     for (const ArchivedFile& file : base.files) file_bytes_ += file.info.bytes;
   }
   for (auto& [node, share] : shares_) {
-    share.ask = {run, draft_.request, runtime_.Random(), draft_.log, std::move(share.ask.shards)};
+    share.ask = {run,
+                 draft_.request,
+                 runtime_.Random(),
+                 draft_.log,
+                 std::move(share.ask.shards),
+                 std::move(draft.objects[node])};
     share.checker = nodes_.size();
     nodes_.push_back(node);
     Ask(share);

@@ -1,15 +1,16 @@
 #pragma once
 
 #include "archive/ship/snapshot_check.h"
+#include "archive/ship/snapshot_writer.h"
 
 namespace tercet::archive {
 
 // Has the backups check the draft of a snapshot, each its share. The share of one that keeps failing goes to the next.
 class SharedCheck {
  public:
-  // `checkers` has a backup for each shard. `done` gets a finding for each shard, or an error of CheckShare that will
+  // `done` gets a finding for each shard, or an error of CheckShare that will
   // not pass. It may destroy this object.
-  SharedCheck(Runtime& runtime, Peers& peers, uint64_t run, Snapshot draft, const std::vector<NodeId>& checkers,
+  SharedCheck(Runtime& runtime, Peers& peers, uint64_t run, Draft draft,
               Callback<Result<std::vector<LogFinding>>> done);
 
   const Snapshot& draft() const { return draft_; }

@@ -48,8 +48,8 @@ class ShippedShard {
   ChainWriter* last_writer() {
     return writer_ && !foreign_ && (awaits_resume() || stage_ == Stage::kProving) ? &*writer_ : writer();
   }
-  void OnArchived(const Section& section) {
-    if (writer_ && !foreign_) writer_->OnArchived(section);
+  void OnArchived(const Section& section, const LogName& object) {
+    if (writer_ && !foreign_) writer_->OnArchived(section, object);
   }
   std::optional<ArchivedShard> Describe() const;
   // Whether the chain is known to be of this shard's history, or to be of another.

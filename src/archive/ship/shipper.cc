@@ -21,9 +21,8 @@ constexpr Duration kLongestBetweenSweeps = 15min;
 constexpr UnixMs kCutAfterMs = 250;
 constexpr uint64_t kMostWaitingBytes = 64 * kMiB;
 constexpr size_t kMostFetches = 8;
-// Enough for a second writer's first objects to show.
 constexpr Duration kAuditSoonAfter = 4s;
-constexpr Duration kShortestBetweenAudits = 10s;
+constexpr Duration kAuditEvery = 10s;
 constexpr Duration kPauseForEachAudited = 100ms;
 
 std::string ForeignHistory(const std::string& place, ShardId shard) {
@@ -170,9 +169,11 @@ void Shipper::Tick() {
   PublishBases();
   AuditIfDue();
   if (shards_.Find(0) != nullptr && shards_.Find(0)->proven()) {
+    LookForRivals();
     TakeSnapshot();
     SweepIfDue();
   }
+  if (shards_.Find(0) == nullptr) rivals_.reset();
   // An error is news only for as long as its work is tried again.
   for (JobState& job : jobs_) {
     if (!job.running_since && parts_.runtime.Now() > job.not_before + kRetryAfter) job = {};
@@ -286,7 +287,7 @@ void Shipper::OnLogWritten() {
   uint64_t bytes = 0;
   for (const Section& section : outgoing_->contents.sections) {
     bytes += section.bytes;
-    if (ShippedShard* shard = shards_.Find(section.shard)) shard->OnArchived(section);
+    if (ShippedShard* shard = shards_.Find(section.shard)) shard->OnArchived(section, outgoing_->name);
   }
   shipped_bytes_ += bytes;
   outgoing_.reset();
@@ -377,41 +378,61 @@ void Shipper::PublishBases() {
 }
 
 void Shipper::AuditIfDue() {
-  if (!MayBegin(Job::kAudit)) return;
+  using Depth = OwnAudit::Depth;
   const Instant now = parts_.runtime.Now();
   // A snapshot that takes so long may have met a flaw.
-  if (parts_.order.snapshot_due) next_audit_ = std::min(next_audit_, now + kAuditSoonAfter);
-  bool due = now >= next_audit_;
+  next_audit_of_heads_ =
+      parts_.order.snapshot_due ? std::optional(next_audit_of_heads_.value_or(now + kAuditSoonAfter)) : std::nullopt;
+  if (!MayBegin(Job::kAudit)) return;
+  Depth depth = now >= next_audit_of_heads_.value_or(Instant::max()) ? Depth::kHeads : Depth::kSample;
   std::vector<Claim> claims;
-  shards_.ForEach([&](ShardId id, ShippedShard& shard) {
+  shards_.ForEach([&](ShardId, ShippedShard& shard) {
     const ChainWriter* writer = shard.writer();
-    if (writer == nullptr || !shard.proven() || !writer->has_base()) return;
-    claims.push_back({id, writer->chain(), writer->archived()});
-    due = due || writer->awaits_audit();
+    if (writer == nullptr || !shard.proven() || !writer->base()) return;
+    claims.push_back({*writer->base(), writer->archived(), writer->archived_in()});
+    if (writer->awaits_audit()) depth = std::max(depth, Depth::kNames);
   });
-  if (!due) return;
+  if (depth == Depth::kSample && now < next_audit_) return;
   Begin(
-      Job::kAudit, [claims](const Repository& place) { return AuditChains(place, claims); },
-      [this, claims](const Result<Findings>& findings) {
-        if (findings) OnAudited(claims, *findings);
+      Job::kAudit,
+      [audit = audit_, claims, depth](const Repository& place) { return audit->Run(place, claims, depth); },
+      [this, claims, depth](const Result<Flaws>& flaws) {
+        if (!flaws) return;
+        next_audit_ = parts_.runtime.Now() + kAuditEvery;
+        if (depth == Depth::kHeads && next_audit_of_heads_)
+          next_audit_of_heads_ = next_audit_ + kPauseForEachAudited * static_cast<int64_t>(audit_->objects());
+        OnAudited(claims, *flaws);
       });
 }
 
-void Shipper::OnAudited(const std::vector<Claim>& claims, const Findings& findings) {
-  const Duration pause = kPauseForEachAudited * static_cast<int64_t>(findings.objects);
-  next_audit_ = parts_.runtime.Now() + std::clamp(pause, kShortestBetweenAudits, kLongestBetweenSweeps);
+void Shipper::OnAudited(const std::vector<Claim>& claims, const Flaws& flaws) {
   for (const Claim& claim : claims) {
-    ChainWriter* writer = WriterOf(claim.shard, claim.chain.id);
-    const auto flaw = findings.flaws.find(claim.shard);
+    const ShardId shard = claim.base.shard;
+    ChainWriter* writer = WriterOf(shard, claim.base.chain.id);
+    const auto flaw = flaws.find(shard);
     if (writer == nullptr) continue;
-    if (flaw == findings.flaws.end()) {
+    if (flaw == flaws.end()) {
       writer->OnAudited(claim.end);
     } else if (flaw->second.forked) {
-      forked_ = claim.shard;
-    } else if (shards_.Find(claim.shard)->proven()) {
-      shards_.Find(claim.shard)->OnFlaw(flaw->second);
+      forked_ = shard;
+    } else if (shards_.Find(shard)->proven()) {
+      shards_.Find(shard)->OnFlaw(flaw->second);
     }
   }
+}
+
+void Shipper::LookForRivals() {
+  const ChainWriter* first = shards_.Find(0)->writer();
+  const UnixMs time = parts_.clock.Steady();
+  if (parts_.runtime.Now() < next_look_for_rivals_ || !MayBegin(Job::kRivals) || time == 0) return;
+  if (!rivals_ && (first == nullptr || !first->base())) return;
+  if (!rivals_) rivals_ = std::make_shared<RivalWatch>(first->base()->log_from);
+  Begin(
+      Job::kRivals, [rivals = rivals_, time](const Repository& place) { return rivals->Look(place, time); },
+      [this](const Result<std::optional<ShardId>>& forked) {
+        if (forked && *forked) forked_ = *forked;
+        if (forked) next_look_for_rivals_ = parts_.runtime.Now() + kAuditSoonAfter;
+      });
 }
 
 // It cuts, drafts, has the draft checked, and writes it.
@@ -438,12 +459,14 @@ void Shipper::TakeSnapshot() {
     });
   }
   if (draft_check_) return;
-  const auto draft = [run = run(), cut = *cut_, purges = purges_](const Repository& place) {
-    return DraftSnapshot(place, run, cut, purges);
+  const auto draft = [run = run(), cut = *cut_, purges = purges_, checkers = Checkers()](const Repository& place) {
+    return DraftSnapshot(place, run, cut, purges, checkers);
   };
-  Begin(Job::kSnapshot, draft, [this](const Result<std::optional<Snapshot>>& drafted) {
+  Begin(Job::kSnapshot, draft, [this](const Result<std::optional<Draft>>& drafted) {
     if (!drafted) return OnSnapshotFailed(drafted.error());
-    if (*drafted) CheckDraft(**drafted);
+    if (!*drafted) return;
+    draft_check_ = std::make_unique<SharedCheck>(parts_.runtime, parts_.peers, run(), **drafted,
+                                                 std::bind_front(&Shipper::OnDraftChecked, this));
   });
 }
 
@@ -463,14 +486,13 @@ void Shipper::CutSnapshot() {
 }
 
 // A log object has the shards of one backup, so shares by shipper read each object once.
-void Shipper::CheckDraft(Snapshot draft) {
+std::vector<NodeId> Shipper::Checkers() const {
   const Process& self = parts_.peers.self();
   const bool shared = features::kSharedSnapshotChecks.In(parts_.version());
-  std::vector<NodeId> checkers(draft.shards.size());
+  std::vector<NodeId> checkers(parts_.map.shards.size());
   for (ShardId shard = 0; shard < checkers.size(); ++shard)
     checkers[shard] = (shared ? stand_ins_.ShipperOf(shard).value_or(self) : self).node;
-  draft_check_ = std::make_unique<SharedCheck>(parts_.runtime, parts_.peers, run(), std::move(draft), checkers,
-                                               std::bind_front(&Shipper::OnDraftChecked, this));
+  return checkers;
 }
 
 void Shipper::OnDraftChecked(const Result<std::vector<LogFinding>>& findings) {

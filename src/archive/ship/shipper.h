@@ -4,9 +4,10 @@
 #include <map>
 #include <set>
 
-#include "archive/ship/audit.h"
 #include "archive/ship/fence_watch.h"
 #include "archive/ship/log_headway.h"
+#include "archive/ship/own_audit.h"
+#include "archive/ship/rival_watch.h"
 #include "archive/ship/shared_check.h"
 #include "archive/ship/shipped_shard.h"
 #include "archive/ship/snapshot_writer.h"
@@ -33,8 +34,8 @@ struct ShipperParts {
 };
 
 // One backup's part in one run of the archive. It ships the shards of which it is the first backup that is up: their
-// log in one object a second, and their bases. Whoever ships the first shard also takes snapshots and
-// sweeps the place.
+// log in one object a second, and their bases. Whoever ships the first shard also takes snapshots,
+// sweeps the place and looks for rivals.
 //
 // Two backups may ship a shard at once. Both write only what has committed, under names of their own, so neither needs
 // a fence. A backup that is cut off from the place goes on trying, while the next one stands in for it.
@@ -58,7 +59,7 @@ class Shipper {
 
  private:
   // One call of each kind is under way at a time.
-  enum class Job : uint8_t { kCheck, kResume, kLog, kBases, kAudit, kSnapshot, kSweep };
+  enum class Job : uint8_t { kCheck, kResume, kLog, kBases, kAudit, kRivals, kSnapshot, kSweep };
   struct JobState {
     std::optional<Instant> running_since;
     std::optional<Instant> trying_since;  // The start of the first call since the last that succeeded.
@@ -97,10 +98,11 @@ class Shipper {
   std::shared_ptr<BaseUpload> ChooseBase();
   void PublishBases();
   void AuditIfDue();
-  void OnAudited(const std::vector<Claim>& claims, const Findings& findings);
+  void OnAudited(const std::vector<Claim>& claims, const Flaws& flaws);
+  void LookForRivals();
   void TakeSnapshot();
   void CutSnapshot();
-  void CheckDraft(Snapshot draft);
+  std::vector<NodeId> Checkers() const;
   void OnDraftChecked(const Result<std::vector<LogFinding>>& findings);
   void OnSnapshotFailed(const Error& error);
   void DropSpareSnapshot();
@@ -130,8 +132,12 @@ class Shipper {
   Uploader uploader_;
   std::map<ShardId, Base> uploaded_;  // They wait for their chains to be archived far enough.
 
+  const std::shared_ptr<OwnAudit> audit_ = std::make_shared<OwnAudit>();
   Instant next_audit_ = Instant::max();
-  std::optional<ShardId> forked_;   // An audit or a sweep has found two histories of it.
+  std::optional<Instant> next_audit_of_heads_;  // While a snapshot is due.
+  std::shared_ptr<RivalWatch> rivals_;
+  Instant next_look_for_rivals_;
+  std::optional<ShardId> forked_;   // The watch for rivals, an audit or a sweep has found two histories of it.
   std::optional<ShardId> foreign_;  // That one, or one whose chain ends in another history.
 
   uint64_t cut_for_ = 0;  // The request.

@@ -55,9 +55,9 @@ Result<std::vector<LogFinding>> CheckLogOf(const Repository& place, const CheckS
     }
     return needed.empty() || batch.Add(std::move(needed), bytes);
   };
-  Result<> outcome = place.WalkLog(share.log.first, Repository::Order::kOldestFirst, visit).and_then([&] {
-    return progress.given_up ? Fail(GivenUp()) : batch.Finish();
-  });
+  Result<> outcome = share.objects ? place.VisitLog(*share.objects, visit).map([](bool) {})
+                                   : place.WalkLog(share.log.first, Repository::Order::kOldestFirst, visit);
+  outcome = outcome.and_then([&] { return progress.given_up ? Fail(GivenUp()) : batch.Finish(); });
   std::vector<LogFinding> findings;
   for (const CheckShare::Shard& shard : share.shards) {
     const auto& way = ways.at(shard.base.shard);

@@ -40,6 +40,8 @@ struct CheckShare {
   uint64_t id = 0;       // Drawn at random for each try.
   TimeSpan log;          // As in Snapshot.
   std::vector<Shard> shards;
+  // The log objects that they need, oldest first. Release 0.6.0 leaves this out, so that all within `log` are read.
+  std::optional<std::vector<LogName>> objects;
 };
 
 // One backup's checks of shares, one after the other. It gives up those that nobody asks about any more.

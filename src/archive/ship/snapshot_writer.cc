@@ -121,8 +121,8 @@ Result<> CheckBasesFollowPurges(const Snapshot& snapshot, const KnownPurges& pur
   return {};
 }
 
-Result<std::optional<Snapshot>> DraftSnapshot(const Repository& place, uint64_t run, const Cut& cut,
-                                              const KnownPurges& purges) {
+Result<std::optional<Draft>> DraftSnapshot(const Repository& place, uint64_t run, const Cut& cut,
+                                           const KnownPurges& purges, const std::vector<NodeId>& checkers) {
   std::vector<ShardId> shards(cut.positions.size());
   std::iota(shards.begin(), shards.end(), ShardId{0});
   auto chain_tips = FindChainTips(place, shards);
@@ -147,11 +147,17 @@ Result<std::optional<Snapshot>> DraftSnapshot(const Repository& place, uint64_t 
     snapshot.log.last = std::max(snapshot.log.last, chain_tip.end.object.time);
     snapshot.shards.push_back({std::move(chain_tip.base), cut.positions[shard].index});
   }
-  const Result<Findings> findings = AuditRoutes(place, snapshot.shards);
-  if (!findings) return Fail(findings.error());
+  std::map<NodeId, std::vector<LogName>> objects;
+  const Result<Flaws> flaws = AuditRoutes(place, snapshot.shards, [&](ShardId shard, const LogName& object) {
+    std::vector<LogName>& needed = objects[checkers.at(shard)];
+    if (needed.empty() || needed.back() != object) needed.push_back(object);
+  });
+  if (!flaws) return Fail(flaws.error());
   // The shard's backup soon finds the same, and begins a new chain.
-  if (!findings->flaws.empty()) return Fail(Code::kStale, findings->flaws.begin()->second.error.message);
-  return CheckBasesFollowPurges(snapshot, purges).map([&] { return std::optional(std::move(snapshot)); });
+  if (!flaws->empty()) return Fail(Code::kStale, flaws->begin()->second.error.message);
+  return CheckBasesFollowPurges(snapshot, purges).map([&] {
+    return std::optional(Draft{std::move(snapshot), checkers, std::move(objects)});
+  });
 }
 
 Result<> WriteSnapshot(const Repository& place, const std::string& id, Snapshot snapshot, const KnownPurges& purges,

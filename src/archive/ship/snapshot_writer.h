@@ -22,10 +22,16 @@ using KnownPurges = std::map<uint64_t, Erasure>;
 // Fails with kStale if the snapshot would keep what a purge has erased.
 Result<> CheckBasesFollowPurges(const Snapshot& snapshot, const KnownPurges& purges);
 
+struct Draft {
+  Snapshot snapshot;
+  std::vector<NodeId> checkers;                    // The backup that is to check each shard,
+  std::map<NodeId, std::vector<LogName>> objects;  // and the log objects that its shards need, oldest first.
+};
+
 // Chooses the snapshot's bases. Gives nothing if the place has yet to get the log up to the cut, or the bases that
 // follow a purge. Blocks. Fails with kStale if no base of the run leads to the cut, so that it takes a later one.
-Result<std::optional<Snapshot>> DraftSnapshot(const Repository& place, uint64_t run, const Cut& cut,
-                                              const KnownPurges& purges);
+Result<std::optional<Draft>> DraftSnapshot(const Repository& place, uint64_t run, const Cut& cut,
+                                           const KnownPurges& purges, const std::vector<NodeId>& checkers);
 
 // Writes a draft that has been checked. What it needs of a log object from before a purge is copied, under a name that
 // the random `nonce` sets apart. Blocks. Fails with kStale if something that it needs has gone.
