@@ -39,4 +39,8 @@ inline constexpr Feature kNoOps{5};
 // Bases of different chains never have one name.
 inline constexpr Feature kBasesNamedByChain{5};
 
+// After a short stop of all nodes, the wall clocks name the archive's seconds while a late node is awaited. An older
+// backup would give its log objects earlier names than those.
+inline constexpr Feature kPresumedSeconds{6};
+
 }  // namespace tercet::features

@@ -160,7 +160,7 @@ class RunningNode final : public Node, ControlLink::Host {
     role_->Describe(report);
     report.doubted_leap_ms = clock_.Doubt() / 1ms;
     report.lacks_time = clock_.lacks_votes();
-    report.archive.now = clock_.Steady();
+    report.archive.now = clock_.OfArchiveOrSteady();
     report.archive.era = clock_.era();
     role_->logs().store().HoldTrimmed(control_.archive().HoldFor(report.archive.now));
     report.keyring = keyring_.state();

@@ -126,6 +126,7 @@ void ClusterClock::ListMachines() {
 
 void ClusterClock::OnAnswer(const Question& question, const Result<ClockReading>& reading) {
   const ClockEra era_before = era();
+  if (!settled()) presumed_upto_ = std::max(presumed_upto_, OfArchive());
   if (question.votes && other_machines().contains(question.to.machine)) votes_[question.to.machine].tried = true;
   if (reading && runtime_.Now() - question.asked <= kLongestRoundTrip) {
     if (IsInRange(*reading)) Hear(question, *reading);
@@ -139,7 +140,7 @@ void ClusterClock::OnAnswer(const Question& question, const Result<ClockReading>
   // unless this answer has brought one. The last known time is never ahead by what a stray boot clock adds, so one
   // faulty node does not cost every shard a new base.
   if (settled() && features::kEras.In(control_.version()) &&
-      ToNow(times_->steady + kLeastEraFall) <= memory_.last_known()) {
+      ToNow(times_->steady + kLeastEraFall) <= std::max(memory_.last_known(), std::exchange(presumed_upto_, 0))) {
     memory_.NoteTime(ToNow(times_->steady), /*fresh=*/true);
     memory_.RaiseEra(era_before + 1);
   }

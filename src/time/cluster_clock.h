@@ -71,8 +71,12 @@ class ClusterClock {
   std::optional<UnixMs> Latest() const;
   // The best single time, which no step of the wall clocks moves. Zero if there is none.
   UnixMs Steady() const;
-  // The same if it may name a second of the archive, and else zero.
+  // The same if no stop is left to count, and else zero.
   UnixMs Certain() const { return settled() ? Steady() : 0; }
+  // The time that names the archive's seconds, or zero. After a short stop it is that of most wall clocks, even while a
+  // machine that may know better is awaited. Nothing expires by it, and if it turns out to be ahead, an era begins.
+  UnixMs OfArchive() const;
+  UnixMs OfArchiveOrSteady() const { return OfArchive() != 0 ? OfArchive() : Steady(); }
   // Of that time. It never falls, and nodes that have had the same confirmations agree on the highest that any has.
   ClockEra era() const { return memory_.era(); }
   // If not, the two bounds may be as far apart as the wrongest clock is from the others.
@@ -235,6 +239,7 @@ class ClusterClock {
   Duration next_steady_{};  // The nearest to the steady time that the shown one has been since `watched_since_`.
   Instant watched_since_;
   std::optional<Instant> ordered_at_;  // When an operator's confirmation first came.
+  UnixMs presumed_upto_ = 0;           // The latest OfArchive() since it was last certain.
   bool warned_ = false;
   Ticker ticker_;
   Lifetime life_;

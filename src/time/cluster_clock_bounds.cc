@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "cluster/features.h"
 #include "time/cluster_clock.h"
 
 namespace tercet {
@@ -34,6 +35,14 @@ UnixMs ClusterClock::Steady() const {
   if (!times_ || Unwitnessed() > 0s || Dispute() > 0s) return 0;
   // A slew may have gone either way, so it leaves the best guess where it is.
   return ToNow(Doubt() == 0s ? std::min(times_->steady, times_->shown) - MayLead() : times_->steady - BootClockLeap());
+}
+
+// The archive has a hole over a longer stop in any case.
+UnixMs ClusterClock::OfArchive() const {
+  if (settled()) return Steady();
+  const bool presumes = names_seconds() && features::kPresumedSeconds.In(control_.version()) && !awaits_restarts() &&
+                        !memory_.knows_of_void() && Steady() != 0 && Doubt() > 0s && Doubt() <= kLongestWait;
+  return presumes ? Steady() + Doubt() / 1ms : 0;
 }
 
 std::optional<UnixMs> ClusterClock::Latest() const {

@@ -48,28 +48,5 @@ TEST(KnownFeed, TwoChainsHaveOneDigest) {
   Promised(given.number() != archived.number(), "the id does not tell the chains apart, so its reader gets no gap");
 }
 
-class KnownArchivePowerCut : public Script {
- protected:
-  KnownArchivePowerCut() : Script({.writes = 3}) {}
-};
-
-TEST_F(KnownArchivePowerCut, ANodeReturnsTenSecondsAfterTheOthers) {
-  ArchiveOperator archive(cluster);
-  ASSERT_TRUE(Succeeded(archive.Start()));
-  Diary diary(cluster, 10);
-  world.RunFor(6s);
-  for (const std::string& name : cluster.Nodes()) cluster.host(name).CutPower();
-  world.RunFor(35s);
-  for (const std::string& name : cluster.Nodes()) {
-    if (name != "merge-1") Start(name);
-  }
-  world.RunFor(Triggered() ? 10s : 0s);
-  Start("merge-1");
-  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
-  ASSERT_TRUE(Succeeded(archive.AwaitPresent()));
-  EXPECT_TRUE(Succeeded(diary.CheckAll(archive, 3)));
-  Promised(archive.Times().size() == 1, "the archive has a hole");
-}
-
 }  // namespace
 }  // namespace tercet::whole::archive_test

@@ -12,8 +12,3 @@ def test_an_archive_offers_new_seconds_though_the_time_fell_by_itself_before_the
 @known("TF1", seconds=1, strict=True)
 def test_a_feeds_id_tells_any_two_chains_apart():
     simulate_with_control("TwoChainsHaveOneDigest")
-
-
-@known("UK1", seconds=3, strict=True)
-def test_a_power_cut_leaves_no_hole_though_one_node_returns_late():
-    simulate_with_control("ANodeReturnsTenSecondsAfterTheOthers")

@@ -112,7 +112,7 @@ TEST_F(ArchiveRestart, OfAllButOneMachineGivesNoWriteToAnEarlierSecond) {
 }
 
 class ArchivePowerCut : public ArchiveRestart, public testing::WithParamInterface<int> {};
-INSTANTIATE_TEST_SUITE_P(LastNodeLateByMs, ArchivePowerCut, testing::Values(0, 500, 2000),
+INSTANTIATE_TEST_SUITE_P(LastNodeLateByMs, ArchivePowerCut, testing::Values(0, 500, 2000, 10000, 60000),
                          testing::PrintToStringParamName());
 
 TEST_P(ArchivePowerCut, UnderLoadLeavesNoHole) {
@@ -133,6 +133,32 @@ TEST_P(ArchivePowerCut, UnderLoadLeavesNoHole) {
   EXPECT_EQ(world.counter("archive.breaks"), 0);
   EXPECT_EQ(archive.Times().size(), 1);
   EXPECT_TRUE(Succeeded(diary->CheckAll(archive, 3)));
+}
+
+// The node that kept running shows that the others' clocks were ahead, after those have named seconds.
+TEST_F(ArchiveRestart, WithClocksThatALateNodeProvesWrongGoesOnInANewEra) {
+  ASSERT_TRUE(Succeeded(archive.Start()));
+  diary.emplace(cluster, 10);
+  world.RunFor(5s);
+  world.Isolate(cluster.host("merge-1"));
+  std::vector<std::string> others = cluster.Nodes();
+  std::erase(others, "merge-1");
+  CutPowerOf(others);
+  for (const std::string& name : others) cluster.host(name).SetWallClockError(120s);
+  StartAll(others);
+  world.RunFor(20s);
+  const auto latest = [this] { return archive.Find({.by_time = true}).value().time(); };
+  const UnixMs presumed = latest();
+  world.Isolate(cluster.host("merge-1"), false);
+  world.RunFor(2s);
+  for (const std::string& name : others) cluster.host(name).SetWallClockError(0s);
+  world.RunFor(20s);
+  diary->Stop();
+  const UnixMs present = archive.AwaitPresent().value();
+  EXPECT_GT(presumed, present);
+  EXPECT_LT(latest(), presumed);
+  EXPECT_TRUE(Succeeded(diary->Check(archive.Export(present).value(), present, 100ms)));
+  EXPECT_EQ(archive.Verify(), "");
 }
 
 class ArchiveRestartInHaste : public testing::TestWithParam<uint64_t> {};

@@ -35,8 +35,8 @@ class ChainWriter {
   void PassOver(LogIndex last) { taken_.index = last; }
 
   bool has_section() const { return taken_.index > cut_.index; }
-  // The next object's name must have a later time than this.
-  UnixMs last_object_time() const { return last_object_.time; }
+  // For the next object's name, which follows that of the last, and precedes none of its seconds.
+  UnixMs least_object_time() const { return std::max(last_object_.time + 1, taken_.second); }
   // Hands over all that waits, for the object `name`.
   std::pair<Section, std::string> Cut(const LogName& name);
   // Of any chain. An object of the one before this may have been on its way when that broke.

@@ -301,7 +301,7 @@ void Shipper::OnLogWritten() {
 }
 
 void Shipper::CutLog() {
-  const UnixMs now = parts_.clock.Steady();
+  const UnixMs now = parts_.clock.OfArchiveOrSteady();
   const UnixMs second = (now - kCutAfterMs) / kSecondMs;
   const bool due = std::exchange(cut_in_second_, second) != second;
   if (!due && context_.waiting_bytes < context_.most_waiting_bytes / 4) return;
@@ -311,7 +311,7 @@ void Shipper::CutLog() {
     ChainWriter* writer = shard.writer();
     if (writer == nullptr || !writer->has_section()) return;
     writers.push_back(writer);
-    object.name.time = std::max(object.name.time, writer->last_object_time() + 1);
+    object.name.time = std::max(object.name.time, writer->least_object_time());
   });
   if (writers.empty()) return;
   for (ChainWriter* writer : writers) {

@@ -27,13 +27,13 @@ class SecondMarker {
   // deadlines pass by the seconds, so none may pass it before that record.
   void NoteLive(ShardId shard, UnixMs deadline) {
     UnixMs& until = MarkOf(shard).live_until;
-    if (until + kNoteLastsMs <= clock_->Certain() || deadline < until) until = deadline;
+    if (until + kNoteLastsMs <= clock_->OfArchive() || deadline < until) until = deadline;
   }
 
   // The record that must stand at `index`, if any. Requires: on().
   std::optional<Record> Due(ShardId shard, Epoch epoch, LogIndex index, Occasion occasion) {
     Mark& last = MarkOf(shard);
-    UnixMs now = clock_->Certain();
+    UnixMs now = clock_->OfArchive();
     if (now > last.live_until && now < last.live_until + kNoteLastsMs) now = last.live_until;
     if (occasion == Occasion::kWrites) last.live_until = 0;
     // As for deadlines, a millisecond counts once it is over.
