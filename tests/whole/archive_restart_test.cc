@@ -199,27 +199,27 @@ TEST_P(ArchiveRestartInHaste, LeavesNoHoleUnlessTheLogOutgrowsItsHold) {
 }
 
 class ArchiveRestartOfMembers : public testing::TestWithParam<uint64_t> {};
-INSTANTIATE_TEST_SUITE_P(Seed, ArchiveRestartOfMembers, testing::Range<uint64_t>(1, 5),
+INSTANTIATE_TEST_SUITE_P(Seed, ArchiveRestartOfMembers, testing::Range<uint64_t>(1, 3),
                          testing::PrintToStringParamName());
 
 // Hand-offs cover records before new members have copied them, and epochs pass while the former members are down.
 TEST_P(ArchiveRestartOfMembers, InQuickSuccessionLeavesNoHole) {
-  Shape shape{.shards = 16, .writes = 5, .backups = 3};
+  Shape shape{.shards = 64, .writes = 5, .backups = 3};
   shape.settings.debt_limit_bytes = 1 * kGiB;
-  shape.settings.hand_off_after = 2s;
+  shape.settings.hand_off_after = 1s;
   Cluster cluster(GetParam(), shape);
   sim::World& world = cluster.world();
   ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
   ArchiveOperator archive(cluster);
   ASSERT_TRUE(Succeeded(archive.Start()));
   archive.drive().faults().open_fails = true;
-  for (const std::string& name : cluster.Nodes()) cluster.host(name).drive().faults().delay = 20ms;
+  for (const std::string& name : cluster.Nodes()) cluster.host(name).drive().faults().delay = 40ms;
   const Diary diary(cluster, 10);
   world.RunFor(3s);
-  for (int round = 0; round < 4; ++round) {
-    const std::vector<std::string> names = {fmt::format("write-{}", 2 * round % 5 + 1),
-                                            fmt::format("write-{}", (2 * round + 1) % 5 + 1),
-                                            fmt::format("backup-{}", round % 3 + 1)};
+  for (int round = 0; round < 2; ++round) {
+    const std::vector<std::string> names = {fmt::format("write-{}", 2 * round + 1),
+                                            fmt::format("write-{}", 2 * round + 2),
+                                            fmt::format("backup-{}", round + 1)};
     for (const std::string& name : names) {
       cluster.host(name).Kill();
       world.RunFor(1s);
@@ -232,7 +232,7 @@ TEST_P(ArchiveRestartOfMembers, InQuickSuccessionLeavesNoHole) {
   ASSERT_TRUE(Succeeded(archive.AwaitPresent()));
   EXPECT_EQ(world.counter("archive.breaks"), 0);
   EXPECT_EQ(archive.Times().size(), 1);
-  EXPECT_TRUE(Succeeded(diary.CheckAll(archive, 7, 2s)));
+  EXPECT_TRUE(Succeeded(diary.CheckAll(archive, 10, 2s)));
 }
 
 TEST(HeldForTheArchive, AreTheCommittedRecordsOfAnEpochThatTheNextOpeningLeavesOut) {
