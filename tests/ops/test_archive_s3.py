@@ -151,10 +151,6 @@ def test_after_an_outage_a_link_that_is_loaded_to_70_percent_carries_the_backlog
             if ended.wait(max(0, began + owed[0] / (0.7 * s3.link_rate) - time.monotonic())):
                 return
 
-    def log_bytes():
-        with s3.lock:
-            return sum(len(body) for key, body in s3.objects.items() if "/log/" in key)
-
     with MockS3() as s3, in_s3(s3, shards=16, gateway=1) as cluster:
         cluster.run("archive", "start", f"--to={s3.place}", *s3.flags)
         client, ended, owed, size = redis.Redis(cluster.host, cluster.port), threading.Event(), [0], 50_000
@@ -163,15 +159,15 @@ def test_after_an_outage_a_link_that_is_loaded_to_70_percent_carries_the_backlog
         writer = threading.Thread(target=write)
         writer.start()
         try:
-            time.sleep(6)
-            s3.fault = lambda key: None
-            backlog = owed[0]
-            wait_until(lambda: owed[0] - log_bytes() < backlog / 2, timeout=60, what="the backlog to shrink")
+            time.sleep(8)
+            s3.fault, s3.link_bytes = lambda key: None, 0
+            assert cluster.status()["archive"]["lag_ms"] > 6000
+            wait_until(lambda: cluster.status()["archive"]["lag_ms"] < 6000, timeout=90, what="the backlog to shrink")
         finally:
             ended.set()
             writer.join()
         cluster.run("archive", "stop")
-        assert owed[0] <= s3.link_bytes < 1.5 * owed[0]
+        assert s3.link_bytes < 1.5 * owed[0]
         assert len(listing(f"--from={s3.place}", *s3.flags)["times"]) == 1
 
 

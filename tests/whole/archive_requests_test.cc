@@ -28,7 +28,7 @@ class ArchiveRequests : public Archive, public testing::WithParamInterface<uint3
     work();
     return *count_;
   }
-  Count CountOf(Duration time) {
+  Count CountFor(Duration time) {
     return CountOf([&] { world.RunFor(time); });
   }
 
@@ -40,9 +40,9 @@ INSTANTIATE_TEST_SUITE_P(Backups, ArchiveRequests, testing::Values(2, 6, 12), te
 // Each object is read by its backup's audit, and by the one backup that looks for rivals.
 TEST_P(ArchiveRequests, OfEachBackupDependOnNeitherTheOthersNorTheTimeSinceTheBases) {
   world.RunFor(15s);
-  const Count early = CountOf(30s);
+  const Count early = CountFor(30s);
   world.RunFor(30s);
-  const Count late = CountOf(30s);
+  const Count late = CountFor(30s);
   for (const Count& count : {early, late}) EXPECT_LE(count.log_reads, 3 * 30 * GetParam());
   EXPECT_LE(late.all, early.all * 11 / 10);
 }
