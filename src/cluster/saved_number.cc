@@ -28,6 +28,7 @@ SavedNumber::SavedNumber(Runtime& runtime, const char* file)
 }
 
 void SavedNumber::Save(uint64_t number) {
+  wanted_ = number;
   if (number == saved_ || std::exchange(saving_, true)) return;
   runtime_.Compute(
       Pool::kCopy,
@@ -36,6 +37,7 @@ void SavedNumber::Save(uint64_t number) {
         saving_ = false;
         if (!written) return ReportDiskError(runtime_, written.error());
         saved_ = number;
+        Save(wanted_);
       }));
 }
 

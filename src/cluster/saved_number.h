@@ -13,7 +13,7 @@ class SavedNumber {
   SavedNumber(Runtime& runtime, const char* file);
 
   uint64_t saved() const { return saved_; }
-  // Starts to save a number that the disk lacks. Call it again and again, since a save may fail.
+  // Saves a number that the disk lacks, after the one that is under way. Call it again and again, since a save may fail.
   void Save(uint64_t number);
   Result<> SaveNow(uint64_t number);  // Blocks, and so is only for a start.
 
@@ -21,6 +21,7 @@ class SavedNumber {
   Runtime& runtime_;
   const char* const file_;
   uint64_t saved_;
+  uint64_t wanted_ = 0;
   bool saving_ = false;
   Lifetime life_;
 };

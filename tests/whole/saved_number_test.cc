@@ -1,0 +1,21 @@
+#include "cluster/saved_number.h"
+
+#include <gtest/gtest.h>
+
+#include "sim/world.h"
+
+namespace tercet::saved_number_test {
+namespace {
+
+// Otherwise one that changes before each call stays a step behind for ever, and so does whatever waits for it.
+TEST(SavedNumber, ThatChangesDuringASaveIsSavedNext) {
+  sim::World world(1);
+  SavedNumber number(world.AddHost("node").Boot(), "number");
+  number.Save(1);
+  number.Save(2);
+  world.RunFor(1s);
+  EXPECT_EQ(number.saved(), 2);
+}
+
+}  // namespace
+}  // namespace tercet::saved_number_test
