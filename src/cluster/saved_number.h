@@ -13,7 +13,8 @@ class SavedNumber {
   SavedNumber(Runtime& runtime, const char* file);
 
   uint64_t saved() const { return saved_; }
-  // Saves a number that the disk lacks, after the one that is under way. Call it again and again, since a save may fail.
+  // Saves a number that the disk lacks, after the one that is under way. Call it again and again, since a save may
+  // fail.
   void Save(uint64_t number);
   Result<> SaveNow(uint64_t number);  // Blocks, and so is only for a start.
 

@@ -23,6 +23,7 @@ constexpr uint64_t kMostWaitingBytes = 64 * kMiB;
 constexpr size_t kMostFetches = 8;
 constexpr Duration kAuditSoonAfter = 4s;
 constexpr Duration kAuditEvery = 10s;
+constexpr Duration kAuditAllNamesEvery = 15min;
 constexpr Duration kPauseForEachAudited = 100ms;
 
 std::string ForeignHistory(const std::string& place, ShardId shard) {
@@ -384,7 +385,8 @@ void Shipper::AuditIfDue() {
   next_audit_of_heads_ =
       parts_.order.snapshot_due ? std::optional(next_audit_of_heads_.value_or(now + kAuditSoonAfter)) : std::nullopt;
   if (!MayBegin(Job::kAudit)) return;
-  Depth depth = now >= next_audit_of_heads_.value_or(Instant::max()) ? Depth::kHeads : Depth::kSample;
+  Depth depth = now - audited_names_at_ >= kAuditAllNamesEvery ? Depth::kNames : Depth::kSample;
+  if (now >= next_audit_of_heads_.value_or(Instant::max())) depth = Depth::kHeads;
   std::vector<Claim> claims;
   shards_.ForEach([&](ShardId, ShippedShard& shard) {
     const ChainWriter* writer = shard.writer();
@@ -399,6 +401,7 @@ void Shipper::AuditIfDue() {
       [this, claims, depth](const Result<Flaws>& flaws) {
         if (!flaws) return;
         next_audit_ = parts_.runtime.Now() + kAuditEvery;
+        if (depth != Depth::kSample) audited_names_at_ = parts_.runtime.Now();
         if (depth == Depth::kHeads && next_audit_of_heads_)
           next_audit_of_heads_ = next_audit_ + kPauseForEachAudited * static_cast<int64_t>(audit_->objects());
         OnAudited(claims, *flaws);

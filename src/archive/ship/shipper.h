@@ -134,6 +134,7 @@ class Shipper {
 
   const std::shared_ptr<OwnAudit> audit_ = std::make_shared<OwnAudit>();
   Instant next_audit_ = Instant::max();
+  Instant audited_names_at_ = began_;
   std::optional<Instant> next_audit_of_heads_;  // While a snapshot is due.
   std::shared_ptr<RivalWatch> rivals_;
   Instant next_look_for_rivals_;
