@@ -10,7 +10,9 @@ namespace {
 // Otherwise one that changes before each call stays a step behind for ever, and so does whatever waits for it.
 TEST(SavedNumber, ThatChangesDuringASaveIsSavedNext) {
   sim::World world(1);
-  SavedNumber number(world.AddHost("node").Boot(), "number");
+  Runtime& runtime = world.AddHost("node").Boot();
+  ASSERT_TRUE(runtime.disk().MakeFolder("node"));
+  SavedNumber number(runtime, "number");
   number.Save(1);
   number.Save(2);
   world.RunFor(1s);
