@@ -22,7 +22,7 @@ Clients wrote 4 MB/s, the link carried 6 MB/s, and the repository was away for 1
 | | The lag was under 5 s after | Bytes sent for each byte owed |
 |---|---|---|
 | Release 0.6.0, by the tester | Never. It was 47 s after 90 s. | About 2 |
-| These rules, two runs | 22 s and 18 s | Under 1 in the run that was counted: 78 MB sent, 114 MB written |
+| These rules, two runs | 22 s and 18 s | Not known, since the busy machine slowed the clients. The test with a load of 70% demands under 1.5. |
 
 ## Other ways
 
