@@ -235,13 +235,20 @@ TEST_P(ArchiveRestartOfMembers, InQuickSuccessionLeavesNoHole) {
   EXPECT_TRUE(Succeeded(diary.CheckAll(archive, 10, 2s)));
 }
 
-TEST(HeldForTheArchive, AreTheCommittedRecordsOfAnEpochThatTheNextOpeningLeavesOut) {
-  sim::World world(1);
-  LogStore store(world.AddHost("node").Boot(), Settings(), [](ShardId, bool) {});
-  ASSERT_TRUE(Succeeded(store.Recover()));
-  store.HoldTrimmed(1h);
-  for (const auto& [epoch, index] : {std::pair{1U, 1U}, {1U, 2U}, {1U, 3U}, {2U, 3U}, {2U, 4U}})
-    store.Add(Record::Finish(Record::Draft(), 0, RecordKind::kWrites, {epoch}, index));
+class HeldForTheArchive : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(Succeeded(store.Recover()));
+    store.HoldTrimmed(1h);
+    for (const auto& [epoch, index] : {std::pair{1U, 1U}, {1U, 2U}, {1U, 3U}, {2U, 3U}, {2U, 4U}})
+      store.Add(Record::Finish(Record::Draft(), 0, RecordKind::kWrites, {epoch}, index));
+  }
+
+  sim::World world{1};
+  LogStore store{world.AddHost("node").Boot(), Settings(), [](ShardId, bool) {}};
+};
+
+TEST_F(HeldForTheArchive, AreTheCommittedRecordsOfAnEpochThatTheNextOpeningLeavesOut) {
   store.RememberCommitted(0, {{2}}, {{{{1}, 1}, {{2}, 3}}}, 0);
   store.RememberCommitted(0, {{3}}, {{{{2}, 3}, {{3}, 5}}}, 3);
   world.RunFor(1s);
@@ -251,13 +258,7 @@ TEST(HeldForTheArchive, AreTheCommittedRecordsOfAnEpochThatTheNextOpeningLeavesO
   EXPECT_EQ(held.size(), 2);
 }
 
-TEST(HeldForTheArchive, AreAllThatAReleaseDropsButOnlyForWhoeverNamesTheirEpoch) {
-  sim::World world(1);
-  LogStore store(world.AddHost("node").Boot(), Settings(), [](ShardId, bool) {});
-  ASSERT_TRUE(Succeeded(store.Recover()));
-  store.HoldTrimmed(1h);
-  for (const auto& [epoch, index] : {std::pair{1U, 1U}, {1U, 2U}, {1U, 3U}, {2U, 3U}, {2U, 4U}})
-    store.Add(Record::Finish(Record::Draft(), 0, RecordKind::kWrites, {epoch}, index));
+TEST_F(HeldForTheArchive, AreAllThatAReleaseDropsButOnlyForWhoeverNamesTheirEpoch) {
   store.RememberCommitted(0, {{1}}, {{{{1}, 1}}}, 0);
   store.Release(0, {{5}});
   world.RunFor(1s);
