@@ -8,6 +8,7 @@
 #include "api/quiet_keys.h"
 #include "archive/read/changes.h"
 #include "base/calendar.h"
+#include "base/glob.h"
 #include "base/quantity.h"
 #include "base/spelling.h"
 #include "base/transfer_patience.h"
@@ -17,7 +18,6 @@
 #include "cli/data_flags.h"
 #include "cli/flags/values.h"
 #include "cli/key_patterns.h"
-#include "resp/protocol/glob.h"
 #include "tools/transfer/export_file.h"
 #include "tools/transfer/undo.h"
 
@@ -148,7 +148,7 @@ class Rollback {
   Result<> ReadPeriod(archive::Changes& changes) {
     std::vector<std::string> unused = flags_.patterns;
     const auto on_write = [&unused](std::string_view key) {
-      std::erase_if(unused, [key](const std::string& pattern) { return resp::GlobMatches(pattern, key); });
+      std::erase_if(unused, [key](const std::string& pattern) { return GlobMatches(pattern, key); });
     };
     if (Result<> read = changes.ReadPeriod(on_write, [this](UnixMs second) { log_second_ = second; }); !read)
       return read;
@@ -240,7 +240,7 @@ Command RollbackCommand() {
           "--from", "The cluster's archive, which must be on: a folder, or s3://BUCKET/PREFIX.", kRequired)),
       .run = [flags] { return RollBack(*flags); },
       .takes_config = true,
-      .footer = "It is atomic only for each key. If it is interrupted, run it again. It changes no key's version.",
+      .footer = "It is atomic only for each key. If it is interrupted, run it again. It lowers no key's version.",
   };
 }
 
