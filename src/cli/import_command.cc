@@ -56,7 +56,7 @@ Result<std::unique_ptr<transfer::Client>> OpenRedis(const RedisFlags& flags, tra
 void PrintCounts(const ImportFlags& flags, const transfer::Importer& importer) {
   fmt::print("Rows loaded: {}. Rows skipped: {}.\n", importer.loaded(), importer.skipped());
   std::fflush(stdout);
-  if (importer.skipped() > 0 && !flags.missing) {
+  if (importer.skipped() > (importer.may_delete() ? 0 : importer.expired()) && !flags.missing) {
     PrintNotice(
         fmt::format("warning: {} of the rows were skipped, since the cluster has or remembers a version of the key "
                     "that is at least "
@@ -64,8 +64,10 @@ void PrintCounts(const ImportFlags& flags, const transfer::Importer& importer) {
                     importer.skipped()));
   }
   if (importer.expired() > 0) {
-    PrintNotice(
-        fmt::format("warning: {} of the rows have expired already, so no read shows them.", importer.expired()));
+    PrintNotice(fmt::format("warning: {} of the rows have expired already, so no read shows them. {}",
+                            importer.expired(),
+                            importer.may_delete() && !flags.missing ? "Each that was loaded has deleted its key."
+                                                                    : "Those whose keys exist were skipped."));
   }
 }
 

@@ -86,6 +86,15 @@ def test_the_flags_decide_which_rows_win(cluster, client, flags, skipped, expect
     assert f"Rows skipped: {skipped}." in done.stdout and ("--missing" in done.stderr) == (not flags)
 
 
+@pytest.mark.parametrize("flags", [[], ["--overwrite"]])
+def test_a_row_that_has_expired_deletes_its_key_only_from_json(cluster, client, flags):
+    client.set("lapsed", "live")
+    assert "were skipped" in load(cluster, ["key,value,expires_at_ms", f"lapsed,row,{10**12}"], *flags).stderr
+    assert client.get("lapsed") == b"live"
+    assert "has deleted" in load(cluster, [{"key": "lapsed", "value": "row", "expires_at_ms": 10**12}], *flags).stderr
+    assert client.get("lapsed") is None
+
+
 def test_a_bad_row_stops_the_import_at_its_line(cluster, client):
     rows = [{"key": f"stop{number}", "value": "v"} for number in range(3)]
     stopped = load(cluster, [rows[0], {"key": "k" * 4097, "value": ""}, rows[2]], check=False)

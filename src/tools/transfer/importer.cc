@@ -35,7 +35,8 @@ Result<> UnlessInterrupted(Result<> outcome) {
 }  // namespace
 
 Result<> Importer::Add(const Row& row, uint64_t line) {
-  if (row.expires_at != 0 && row.expires_at <= TimeOfDayNow()) ++expired_;
+  const bool has_expired = row.expires_at != 0 && row.expires_at <= TimeOfDayNow();
+  if (has_expired) ++expired_;
   if (progress_.Due()) {
     const std::string place = fmt::format(", which are all before line {}", writes_.first_open().value_or(line));
     notice_(fmt::format("Rows so far: {}{}.", loaded() + skipped(), line == 0 ? "" : place));
@@ -46,7 +47,7 @@ Result<> Importer::Add(const Row& row, uint64_t line) {
   const auto add = [&command](std::initializer_list<std::string_view> words) {
     for (const std::string_view word : words) wire::AppendBulk(command, word);
   };
-  add({"IMPORT", row.key, rule_});
+  add({"IMPORT", row.key, has_expired && !may_delete_ ? "MISSING" : std::string_view(rule_)});
   if (row.value) add({"VALUE", *row.value});
   if (row.version) add({"VERSION", std::to_string(*row.version)});
   if (row.expires_at != 0) add({"PXAT", std::to_string(row.expires_at)});
@@ -73,6 +74,7 @@ Result<> Importer::ReadFile(Input& input, const LineSink& sink, bool may_be_part
   }
   input.Repeat();
   if (start.starts_with("{\"")) return ReadJsonLines(input, sink, may_be_part);
+  may_delete_ = false;
   // CSV has no end mark, so this is the only sign of a cut.
   const auto take = [&](const Row& row, uint64_t line) {
     if (input.ending().empty())

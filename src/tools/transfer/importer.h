@@ -24,6 +24,8 @@ class Importer {
   uint64_t loaded() const { return writes_.applied(); }
   uint64_t skipped() const { return writes_.skipped(); }
   uint64_t expired() const { return expired_; }  // Of both kinds, by this machine's clock.
+  // Whether a row that has expired deletes its key. One of CSV never does.
+  bool may_delete() const { return may_delete_; }
 
  private:
   Result<> ReadFile(Input& input, const LineSink& sink, bool may_be_part);
@@ -39,6 +41,7 @@ class Importer {
   Notice notice_;
   Progress progress_;
   uint64_t expired_ = 0;
+  bool may_delete_ = true;
 };
 
 }  // namespace tercet::transfer
