@@ -41,6 +41,7 @@ are served. It used to be a day. With a daemon that is gone, it needs that once.
 
 ## Tests
 
-`TimeDaemon.ADaemonIsWaitedForHoweverLongThatTakes` replaces the test of the timer. `NoTimeDaemon.*` are new. Fixtures
-that stand for a long stop by moving the clocks now have a daemon that calls those clocks right.
+`TimeDaemon.ADaemonIsWaitedForHoweverLongThatTakes` replaces the test of the timer. `NoTimeDaemon.*` are new. Simulated
+hosts now have a daemon unless a test takes it away. Without one, every test of a long stop met a time in doubt in place
+of its own trigger, and some passed all the same.
 `test_a_start_with_every_clock_ahead_expires_no_key_early` shows what is left.

@@ -37,7 +37,7 @@ struct Surroundings {
 // A machine's wall clock, which outlasts its processes.
 struct WallClockState {
   Duration error{};
-  std::optional<Duration> bound;
+  std::optional<Duration> bound = 50ms;
 };
 
 // One simulated process. It is kept, inert, until its world ends, so that nothing that refers to it dangles.

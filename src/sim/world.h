@@ -59,7 +59,7 @@ class Host {
   virtual void StallPool(Pool pool, bool stalled) = 0;
   // Makes its wall clock jump to this far ahead of the true time. The error lasts through restarts and power cuts.
   virtual void SetWallClockError(Duration error) = 0;
-  // What its time daemon says of that error, whether true or not. At first there is no daemon.
+  // What its time daemon says of that error, whether true or not. At first it says 50 ms.
   virtual void SetWallClockBound(std::optional<Duration> bound) = 0;
   // Makes the calls of the latest process fail on the places that it has opened. Other hosts still reach them.
   virtual void CutOffPlaces(bool cut_off) = 0;

@@ -120,6 +120,8 @@ TEST_F(KnownExpiry, KeysExpireInTheRangeOfAScanOverSlowLinks) {
 
 TEST_F(KnownExpiry, TheWholeClusterStartsWithEveryClockMinutesAheadAndNoTimeDaemon) {
   ASSERT_EQ(Say("SET k v EX 120"), "OK");
+  for (const std::string& node : cluster.Nodes()) cluster.host(node).SetWallClockBound(std::nullopt);
+  world.RunFor(6s);
   for (const std::string& node : cluster.Nodes()) cluster.host(node).SetWallClockError(Triggered() ? 4min : 0min);
   StopAllFor(1s);
   world.RunFor(10s);

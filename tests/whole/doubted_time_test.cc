@@ -20,7 +20,6 @@ class DoubtedTime : public Expiry {
   void StartWithClocksAt(const std::vector<std::string>& nodes, Duration error) {
     for (const std::string& node : nodes) {
       cluster.host(node).SetWallClockError(error);
-      cluster.host(node).SetWallClockBound(50ms);  // Or no long stop would count.
       Start(node);
     }
   }

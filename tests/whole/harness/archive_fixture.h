@@ -25,10 +25,7 @@ class Archive : public SalvageScript {
   void RestartEverything(Duration clock_error) {
     CutPowerOf(cluster.Nodes());
     CutPowerOf(cluster.controllers());
-    for (const std::string& name : cluster.Nodes()) {
-      cluster.host(name).SetWallClockError(clock_error);
-      cluster.host(name).SetWallClockBound(50ms);  // Or no long stop would count.
-    }
+    for (const std::string& name : cluster.Nodes()) cluster.host(name).SetWallClockError(clock_error);
     StartAll(cluster.controllers());
     StartAll(cluster.Nodes());
     ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));

@@ -47,13 +47,10 @@ class VersionsScript : public Script {
     on_start();
     ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
   }
-  // Their time daemons call them right. So to the cluster, this is a stop of that length.
+  // To the cluster, this is a stop of that length.
   void StopAllWithClocksAt(
       Duration error, const std::function<void()>& on_start = [] {}) {
-    for (const std::string& node : cluster.Nodes()) {
-      cluster.host(node).SetWallClockError(error);
-      cluster.host(node).SetWallClockBound(50ms);
-    }
+    for (const std::string& node : cluster.Nodes()) cluster.host(node).SetWallClockError(error);
     StopAllFor(1s, on_start);
   }
   uint64_t DeepFiles() {
