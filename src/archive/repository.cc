@@ -212,7 +212,8 @@ Result<Bytes> Repository::ReadHead(const std::string& path) const {
   return Bytes(std::move(*bytes)).Slice(sizeof(Header), header.content_bytes);
 }
 
-Result<> Repository::Write(const std::string& path, std::string_view content, std::span<const std::string> rest) const {
+Result<> Repository::Write(const std::string& path, std::string_view content, std::span<const std::string> rest,
+                           SentBytes* sent) const {
   std::string head(RawBytes(Header{.cluster_id = label_.cluster_id,
                                    .path_checksum = Checksum(path),
                                    .content_bytes = static_cast<uint32_t>(content.size())}));
@@ -220,6 +221,7 @@ Result<> Repository::Write(const std::string& path, std::string_view content, st
   head.replace(0, sizeof(Header::checksum), RawBytes(ChecksumOfHead(head)));
   const auto writer = Create(path);
   if (!writer) return Fail(writer.error());
+  (*writer)->CountIn(sent);
   const uint64_t gathered_bytes = store_->width() > 1 ? kWideAppendBytes : 0;
   std::string gathered = std::move(head);
   for (const std::string& bytes : rest) {
@@ -377,9 +379,12 @@ Result<> Repository::ReadFile(ShardId shard, const ArchivedFile& file,
   return {};
 }
 
-Result<> Repository::WriteLog(const LogName& name, const Contents& contents,
-                              std::span<const std::string> bodies) const {
-  return Write(name.Path(), Encode(contents), bodies).and_then([this] { return CheckLabel(); });
+Result<> Repository::WriteLog(const LogName& name, const Contents& contents, std::span<const std::string> bodies,
+                              SentBytes* sent) const {
+  return Write(name.Path(), Encode(contents), bodies, sent).and_then([&] {
+    if (sent != nullptr) ++*sent;  // The reply is a move too.
+    return CheckLabel();
+  });
 }
 
 Result<std::vector<Piece>> Repository::ReadContents(const LogName& name) const {
@@ -473,8 +478,7 @@ Result<std::vector<LogName>> Repository::ListLog(const std::string& minute) cons
   });
 }
 
-Result<> Repository::WalkLog(UnixMs from, Order order,
-                             const std::function<bool(const LogName&, const Result<std::vector<Piece>>&)>& visit,
+Result<> Repository::WalkLog(UnixMs from, Order order, const LogVisitor& visit,
                              const std::function<bool(const LogName&)>& known) const {
   const auto ordered = [order](auto names) {
     if (order == Order::kNewestFirst) std::ranges::reverse(names);
@@ -488,15 +492,21 @@ Result<> Repository::WalkLog(UnixMs from, Order order,
     auto names = ListLog(minute).map(ordered);
     if (!names) return Fail(names.error());
     std::erase_if(*names, [&](const LogName& name) { return name.time < from || (known && known(name)); });
-    Result<> walked;
-    const auto take = [&](const LogName& name, const Result<std::vector<Piece>>& pieces) {
-      if (!pieces && !IsOfObject(pieces.error())) walked = Fail(pieces.error());
-      return walked && visit(name, pieces);
-    };
-    const auto read = [this](const LogName& name) { return ReadContents(name); };
-    if (!ReadAhead(*names, read, take)) return walked;
+    const Result<bool> all = VisitLog(*names, visit);
+    if (all != true) return all.map([](bool) {});
   }
   return {};
+}
+
+Result<bool> Repository::VisitLog(const std::vector<LogName>& names, const LogVisitor& visit) const {
+  Result<> walked;
+  const auto take = [&](const LogName& name, const Result<std::vector<Piece>>& pieces) {
+    if (!pieces && !IsOfObject(pieces.error())) walked = Fail(pieces.error());
+    return walked && visit(name, pieces);
+  };
+  const bool all = ReadAhead(
+      names, [this](const LogName& name) { return ReadContents(name); }, take);
+  return walked.map([all] { return all; });
 }
 
 }  // namespace tercet::archive
