@@ -150,7 +150,8 @@ class RequestQueue {
 
   // Of a lane that has waited for the cluster since its last answer.
   struct Trouble {
-    Instant since;
+    Instant since;   // Its deadline counts from here, which includes what its requests waited before their dispatch.
+    Instant met_at;  // This does not.
     Instant excused_until;
     Instant retry_at;
     bool final = false;  // Waiting is of no use.
@@ -241,6 +242,7 @@ class RequestQueue {
   Instant PacedUntil() const;
   // Dates the trouble from when the order began to wait.
   void Backdate(Trouble& trouble, const PendingRequest& pending, Instant since);
+  void CountOutage(const Trouble& trouble);
   Duration Waited(const Trouble& trouble) const { return context_.now - std::max(trouble.since, context_.ThawedAt()); }
   bool Overdue(const Trouble& trouble, const Lane& lane);
   // Requires: none of the lane is under way.

@@ -139,7 +139,7 @@ RequestQueue::Trouble& RequestQueue::Troubled(Slot slot, Lane& lane, bool overlo
   lane.troubled = true;
   retry_at_ = {};
   context_.switchboard.WakeLater(session_);
-  Trouble& trouble = troubles_.try_emplace(slot, Trouble{context_.now, context_.now}).first->second;
+  Trouble& trouble = troubles_.try_emplace(slot, Trouble{context_.now, context_.now, context_.now}).first->second;
   trouble.overloaded = overloaded;
   trouble.brief = At(lane.first).names_node();
   return trouble;
@@ -173,7 +173,13 @@ void RequestQueue::Backdate(Trouble& trouble, const PendingRequest& pending, Ins
   // What was excused of an older trouble stays so.
   if (!router_.has_scan_rate() || !std::exchange(trouble.dated, true))
     trouble.since = std::min(trouble.since, since - pending.waited_ms * 1ms);
-  if (!trouble.overloaded) outage_clock_.Count(trouble.since, context_.now);
+  trouble.met_at = std::min(trouble.met_at, since);
+  CountOutage(trouble);
+}
+
+// What its requests waited before their dispatch has been counted already.
+void RequestQueue::CountOutage(const Trouble& trouble) {
+  if (!trouble.overloaded) outage_clock_.Count(std::max(trouble.since, trouble.met_at), context_.now);
 }
 
 // A lane is given up as a whole, so it has the deadline of a write in doubt if it holds any, though its first is not.
@@ -207,7 +213,7 @@ bool RequestQueue::OnlyAsks() {
 }
 
 void RequestQueue::GiveUp(Slot slot, Lane& lane, const Bytes& error) {
-  if (lane.troubled && !troubles_.at(slot).overloaded) outage_clock_.Count(troubles_.at(slot).since, context_.now);
+  if (lane.troubled) CountOutage(troubles_.at(slot));
   const bool spares_reads = lane.troubled && troubles_.at(slot).spares_reads;
   if (std::exchange(lane.troubled, false)) troubles_.erase(slot);
   for (uint64_t sequence = lane.first; sequence != kNone;) {

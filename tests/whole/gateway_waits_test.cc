@@ -246,6 +246,34 @@ TEST_F(GatewayWaits, TheDeadlineCountsFromACommandsArrival) {
   EXPECT_GE(world.Now() - began, gateway::Options().deadline);
 }
 
+struct GatewayWaitsBriefly : GatewayScript {
+  GatewayWaitsBriefly() : GatewayScript({.writes = 3}, {.deadline = 3s}) {}
+};
+
+// Each round of the pipeline waits for the one before, so most of it stays unread for longer than the deadline.
+TEST_F(GatewayWaitsBriefly, AWaitIsCountedOnceThoughMovesFollowIt) {
+  constexpr size_t kRounds = 4000;
+  for (const std::string& node : cluster.Nodes()) cluster.host(node).drive().faults().delay = 5ms;
+  for (size_t i = 0; i < kRounds; ++i) {
+    app.Send({"INCR", cluster.TagIn(i % cluster.shape().shards)});
+    app.Send({"DBSIZE"});
+  }
+  world.RunFor(1s);
+  cluster.host("write-1").Pause(true);
+  world.RunFor(1s);
+  cluster.host("write-1").Pause(false);
+  size_t restarts = 0;
+  for (; app.replies_waiting() < 2 * kRounds; ++restarts) {
+    const std::string name = cluster.Nodes(Role::kWrite).at(restarts % 3);
+    ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+    cluster.Stop(name);
+    ASSERT_TRUE(world.RunUntil([&] { return !cluster.host(name).running(); }, 10s));
+    Start(name);
+  }
+  EXPECT_GE(restarts, 6);
+  for (size_t i = 0; i < 2 * kRounds; ++i) ASSERT_THAT(app.Next(), StartsWith(":")) << i;
+}
+
 TEST_F(GatewayWaits, AWatchHoldsUpOnlyItsOwnSlot) {
   const std::string sound = KeyElsewhere("dead");
   PlainClient observer(cluster, gateway);
