@@ -1,6 +1,6 @@
 # BL1. A backlog kept its own bars up
 
-Area: gateway. Kind: bug. State: open.
+Area: gateway. Kind: bug. State: fixed.
 
 **Found by** a fleet run. All servers lost power for 9 s under 2M writes a second. Every shard served again 8 s after
 that, yet until the load ended each generator got about 55,000 `-CLUSTERDOWN` a second, and few writes through. One thread
@@ -36,7 +36,7 @@ nodes were killed for 14 s. At 100k a second, with 20,000 meters and no TLS, the
 quarantine played no part, since no connection was closed. Nor is the deadline needed to keep it up: on one machine
 the refusals went on while every shard served.
 
-**What remains.** A client that does not back off is refused for as long as its backlog keeps a socket full. Not tried:
+**What remained** until the fix below. A client that does not back off is refused for as long as its backlog keeps a socket full. Not tried:
 
 - Ending a bar after as many bytes as sockets can hold. A library's own buffer has no bound, so a write could pass a refusal.
 - Leaving writes out once the cause has been read, with no pause. That would free a client that repeats only
@@ -63,3 +63,21 @@ During the outage itself a thread is fully busy too, since `RequestQueue::Retry`
   ran twice.
 - No fault test is eased. Those with a gateway and the generator allow no error at all, so they fail before it would back
   off. The exception stops the gateway, which closes a connection right after its `-CLUSTERDOWN`. The probe is unchanged.
+
+## The fix: a bar ends by position
+
+The first and third of the ways above were built together. Once the client has read a refusal, all that it had sent by
+then lies within what has arrived, what waits in the gateway's socket, and the 4 MiB that Linux lets a send buffer hold.
+When dispatch passes that place, the client has heard the refusal, as if it had paused there. A pause still gives the exact
+place, and so ends a bar sooner. Both go through `BarredSlots::OnSentAtMost`.
+
+What the client has read is now also known by bytes. At 3 bytes a reply, one that always had 100 KB unread seemed never
+to have read the last 33,000.
+
+A barred connection used to be read up to 128 MiB ahead, in search of a pause. Each such byte is one more that must be
+refused, so that search now ends at 4 MiB.
+
+**What it gives up.** A write that a library still holds in a buffer of its own, over 4 MiB behind the socket, runs though
+the library has read an earlier one's refusal. That is [V5](V5-writes-passed-refusals.md), which no server can see.
+
+**Tests.** `tests/ops/gateway/test_backlogs.py`. Both fail on 0.6.0, where the clients were still refused after 20 s.

@@ -61,12 +61,17 @@ const Bytes* BarredSlots::Renew(Slot slot, uint64_t replies, Instant now) {
   return &own->error;
 }
 
-void BarredSlots::OnAnswered(uint64_t replies, Instant now) {
+void BarredSlots::OnAnswered(uint64_t replies, uint64_t bytes, Instant now) {
+  if (read_ <= replies && (unread_.empty() || unread_.back().replies < replies)) unread_.push_back({replies, bytes});
   for (; !unanswered_.empty() && unanswered_.front().replies <= replies; unanswered_.pop_front()) {
     Bar& bar = bars_.at(unanswered_.front().slot);
     --bar.lingerers;
     bar.until = now + unanswered_.front().linger;
   }
+}
+
+void BarredSlots::OnBytesRead(uint64_t bytes) {
+  for (; !unread_.empty() && unread_.front().bytes <= bytes; unread_.pop_front()) OnRead(unread_.front().replies);
 }
 
 void BarredSlots::OnQuiet(uint64_t replies) {
@@ -75,12 +80,12 @@ void BarredSlots::OnQuiet(uint64_t replies) {
 }
 
 // A bar lingers by the time at which a write arrives, and dispatch may come much later.
-void BarredSlots::OnPause(uint64_t position, Instant now) {
-  if (read_ <= (pauses_.empty() ? heard_ : pauses_.back().read)) return;
+void BarredSlots::OnSentAtMost(uint64_t position, Instant now) {
+  if (read_ <= heard_ || (!sent_.empty() && sent_.back().position <= position && sent_.back().read >= read_)) return;
   const auto lingers = [&](const auto& each) { return each.second.replies < read_ && Lingers(each.second, now); };
   if (std::ranges::any_of(bars_, lingers)) return;
-  if (pauses_.empty() || pauses_.back().position != position) pauses_.push_back({position});
-  pauses_.back().read = read_;
+  while (!sent_.empty() && sent_.back().position >= position) sent_.pop_back();
+  sent_.push_back({position, read_});
   for (auto& [slot, bar] : bars_) {
     if (bar.cause < read_ && !bar.cause_heard_at) bar.cause_heard_at = now;
   }
@@ -92,6 +97,7 @@ void BarredSlots::OnInput() {
 
 void BarredSlots::Expire(Instant now) {
   erase_if(bars_, [this, now](const auto& entry) { return !Holds(entry.second, now); });
+  if (bars_.empty()) unread_ = {};
   // The table never shrinks by itself, and one for all slots takes over 2 MB.
   if (bars_.size() < bars_.bucket_count() / 8) bars_.rehash(0);
 }

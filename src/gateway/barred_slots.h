@@ -14,10 +14,11 @@ namespace tercet::gateway {
 // The slots on which a client's writes are refused because an earlier command was. If the client sent that one again,
 // it would land behind them. Each such refusal renews the bar.
 //
-// A bar ends once the client has *heard* its latest refusal: it was seen to have read that, and after that to have no
-// input on its way. So all that comes later was sent later. Replies are known by their count.
+// A bar ends once the client has *heard* its latest refusal: it was seen to have read that, and all that it had sent by
+// then has been dispatched. So all that comes later was sent later. If it pauses, that place in its input is known. If
+// not, it lies at most kMostUnsentBytes beyond what has arrived. Replies are known by their count.
 //
-// A client that writes as soon as it has read, or always has a refusal on its way, is never seen so, and would be
+// A client that writes as soon as it has read, or always has a refusal on its way, never hears the latest, and would be
 // refused for ever. In the end its writes are *left out*, with an error that does not invite a repeat, and so renews
 // nothing.
 class BarredSlots {
@@ -26,6 +27,8 @@ class BarredSlots {
   static constexpr Slot kEverySlot = kSlotCount + 1;
   // A library may still hold writes that its program made before the refusal. So a new bar also lasts for this long.
   static constexpr Duration kLinger = 250ms;
+  // Linux lets a socket's send buffer grow to this.
+  static constexpr size_t kMostUnsentBytes = 4 * kMiB;
 
   // While there are some, the connection's input must be read even if it can't be run.
   bool empty() const { return bars_.empty(); }
@@ -38,23 +41,25 @@ class BarredSlots {
   // The same for a write, whose refusal will be the last of `replies`.
   const Bytes* Refuse(Slot slot, uint64_t replies, Instant now);
 
-  // That many replies have been written to the stream.
-  void OnAnswered(uint64_t replies, Instant now);
+  // That many replies have been written to the stream, in so many bytes.
+  void OnAnswered(uint64_t replies, uint64_t bytes, Instant now);
   // Whether the next three could tell anything, now that so many have.
   bool AwaitsProof(uint64_t replies) const { return !empty() && heard_ <= std::min(replies, latest_); }
   // The client has read that many.
   void OnRead(uint64_t replies) { read_ = std::max(read_, replies + 1); }
+  // The same, by the bytes of OnAnswered.
+  void OnBytesRead(uint64_t bytes);
   // That many have left, and all that the client has sent has been dispatched.
   void OnQuiet(uint64_t replies);
   // The same, but for the start of one command. That may still be an earlier write, so it is refused.
   void OnQuietInACommand() { heard_after_write_ = read_; }
   // The client has sent no more than `position` bytes, some of which wait. What it has read by now, it has heard for
   // all that follows those.
-  void OnPause(uint64_t position, Instant now);
+  void OnSentAtMost(uint64_t position, Instant now);
   // The next command begins there.
   void OnDispatched(uint64_t position) {
-    for (; !pauses_.empty() && pauses_.front().position <= position; pauses_.pop_front())
-      heard_ = std::max(heard_, pauses_.front().read);
+    for (; !sent_.empty() && sent_.front().position <= position; sent_.pop_front())
+      heard_ = std::max(heard_, sent_.front().read);
   }
   // Call it before the input is dispatched.
   void OnInput();
@@ -84,7 +89,11 @@ class BarredSlots {
     Duration linger{};
   };
 
-  struct Pause {
+  struct Written {
+    uint64_t replies = 0;
+    uint64_t bytes = 0;
+  };
+  struct Sent {
     uint64_t position = 0;
     uint64_t read = 0;  // As `read_`.
   };
@@ -96,7 +105,8 @@ class BarredSlots {
 
   boost::unordered_flat_map<Slot, Bar> bars_;  // An outage leaves one on every slot.
   Ring<Refusal> unanswered_;
-  Ring<Pause> pauses_;  // Both fields rise, so there are no more than the commands that were read ahead.
+  Ring<Written> unread_;
+  Ring<Sent> sent_;  // Both fields rise, so there are no more than the commands that were read ahead.
   Bytes latest_error_;
   uint64_t latest_ = 0;
   // Each is one more than a count of replies, or zero.

@@ -24,6 +24,7 @@ class Outlet {
   // As they were when it began to keep replies back. Empty if it does not.
   const std::optional<Counts>& kept_from() const { return kept_from_; }
   size_t kept_bytes() const { return charge_.bytes(); }
+  uint64_t written_bytes() const { return given_bytes_ - kept_bytes(); }
 
   // The next reply, and all after it, wait for Release.
   void Keep(Counts given) {
@@ -42,12 +43,14 @@ class Outlet {
   }
 
   void Write(Stream& stream, std::string_view bytes) {
+    given_bytes_ += bytes.size();
     if (!kept_from_) return stream.Write(bytes);
     charge_.Set(memory_, kept_bytes() + bytes.size());
     tail_ += bytes;
     if (tail_.size() >= resp::kSmallBytes) EndPiece();
   }
   void WriteShared(Stream& stream, Bytes bytes) {
+    given_bytes_ += bytes.size();
     if (!kept_from_) return stream.WriteShared(std::move(bytes));
     charge_.Set(memory_, kept_bytes() + bytes.size());
     if (!tail_.empty()) EndPiece();
@@ -61,6 +64,7 @@ class Outlet {
   }
 
   size_t& memory_;
+  uint64_t given_bytes_ = 0;
   std::optional<Counts> kept_from_;
   std::vector<Bytes> pieces_;
   std::string tail_;

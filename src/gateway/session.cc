@@ -293,12 +293,21 @@ void Session::NoteQuiet() {
   if ((torn && !dispatcher_.HasOutlastedFence()) || context_.shared.socket_inspector->HasInput(*stream_)) return;
   BarredSlots& bars = dispatcher_.bars();
   if (whole) return bars.OnQuiet(orders().written_replies().all);
-  torn ? bars.OnQuietInACommand() : bars.OnPause(received_, context_.runtime.Now());
+  torn ? bars.OnQuietInACommand() : bars.OnSentAtMost(received_, context_.runtime.Now());
+}
+
+// For a client that is never quiet. Its unread replies are counted in bytes, since it may never have read them all.
+void Session::NoteBacklog() {
+  SocketInspector& kernel = *context_.shared.socket_inspector;
+  BarredSlots& bars = dispatcher_.bars();
+  const uint64_t written = orders().outlet().written_bytes();
+  bars.OnBytesRead(written - std::min<uint64_t>(written, kernel.Unread(*stream_)));
+  bars.OnSentAtMost(received_ + kernel.InputOf(*stream_) + BarredSlots::kMostUnsentBytes, context_.runtime.Now());
 }
 
 void Session::SeekProof() {
   const uint64_t written = orders().written_replies().all;
-  dispatcher_.bars().OnAnswered(written, context_.now);
+  dispatcher_.bars().OnAnswered(written, orders().outlet().written_bytes(), context_.now);
   if (!AwaitsProof() || std::exchange(sought_, written) == written) return;
   context_.runtime.After({}, life_.Bind([this] { NoteQuiet(); }));
   look_after_ = kFirstLook;
@@ -386,8 +395,9 @@ bool Session::HasRoom() const {
 
 bool Session::ReadsAhead() const {
   const bool awaits_client = OutputFull() || (heir_ != nullptr && output_.bytes() > 0);
-  return (awaits_client || queue_.ReadsAhead() || !dispatcher_.bars().empty() ||
-          dispatcher_.connection_tracker().listening()) &&
+  // The end of the input proves a pause. Far ahead of that, each byte would only be one more that is refused.
+  const bool seeks_pause = !dispatcher_.bars().empty() && input_.bytes() < BarredSlots::kMostUnsentBytes;
+  return (awaits_client || queue_.ReadsAhead() || seeks_pause || dispatcher_.connection_tracker().listening()) &&
          !dropping_ && dispatcher_.is_trusted() && input_.bytes() < resp::kMaxReadAheadBytes &&
          context_.request_bytes < context_.most_bytes / 2;
 }
@@ -502,6 +512,7 @@ void Session::TickOften() {
   if (dispatcher_.bars().empty()) return;
   if (AwaitsProof()) NoteReading();
   NoteQuiet();
+  if (AwaitsProof()) NoteBacklog();
   dispatcher_.bars().Expire(context_.now);
 }
 

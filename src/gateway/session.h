@@ -55,6 +55,7 @@ class Session final : StreamHandler {
   bool AwaitsProof() const;
   void NoteReading();
   void NoteQuiet();
+  void NoteBacklog();
   void SeekProof();
   void LookLater();
   bool owes_replies() const { return !dispatcher_.idle() || dispatcher_.orders().outlet().kept_from(); }

@@ -3,8 +3,6 @@
 import socket
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 
 from known.marks import known, promised
 from ops.gateways import SHAPE, Client, by_hand, on_another_machine, open_to_other_machines
@@ -78,29 +76,3 @@ for _ in range(2):
         replies = on_another_machine(cluster, launch(), sys.executable, "-c", script, port).communicate()[0].split()
         assert len(replies) == 2 and replies[0] == ":1"
         promised(replies[1] == ":2", "a call that was cancelled raised a fence")
-
-
-@known("BL1", seconds=15)
-def test_a_client_whose_backlog_keeps_its_socket_full_is_served_again(tmp_path):
-    """It reads every reply, and always has more to send, as one does that repeats each refused write at once."""
-    with Cluster(tmp_path / "cluster", **SHAPE) as cluster, by_hand(cluster) as gateway:
-        assert gateway.start("--memory=64MiB", "--threads=4")[0] == 0
-        client, value = Client(gateway.address), "v" * 9_000_000
-        backlog = "SET k v\r\n" * 1_000_000
-
-        def send():
-            with suppress(OSError):
-                client.send(f"*3\r\n$3\r\nSET\r\n$1\r\nk\r\n${len(value)}\r\n{value}\r\n{backlog}")
-                while True:
-                    client.send(backlog)
-
-        with ThreadPoolExecutor() as pool:
-            pool.submit(send)
-            try:
-                assert client.line().startswith("-OVERLOADED")
-                until, served = time.monotonic() + 10, False
-                while not served and time.monotonic() < until:
-                    served = b"+OK" in client.input.read1(2**20)
-            finally:
-                client.socket.shutdown(socket.SHUT_RDWR)
-        promised(served, "its writes were still refused after ten seconds")

@@ -137,9 +137,9 @@ class KernelInspector final : public gateway::SocketInspector {
     return info ? std::optional<Duration>(info->tcpi_last_data_recv * 1ms) : std::nullopt;
   }
 
-  bool HasInput(const Stream& stream) override {
+  size_t InputOf(const Stream& stream) override {
     int bytes = 0;
-    return ioctl(Connection::SocketOf(stream), FIONREAD, &bytes) == 0 && bytes > 0;
+    return ioctl(Connection::SocketOf(stream), FIONREAD, &bytes) == 0 ? bytes : 0;
   }
 
  private:

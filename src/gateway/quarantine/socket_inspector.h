@@ -52,8 +52,9 @@ class SocketInspector {
     const std::optional<FarEnd> far = FarEndOf(stream);
     return far ? far->unread : stream.undelivered_bytes();
   }
-  // Whether input waits in the stream's socket.
-  virtual bool HasInput(const Stream& /*stream*/) { return false; }
+  // The bytes that wait in the stream's socket.
+  virtual size_t InputOf(const Stream& /*stream*/) { return 0; }
+  bool HasInput(const Stream& stream) { return InputOf(stream) > 0; }
 };
 
 }  // namespace tercet::gateway

@@ -12,7 +12,7 @@ namespace {
 
 class SimSocketInspector final : public gateway::SocketInspector {
   size_t Unread(const Stream& stream) override { return sim::Socket::UnreadOutputOf(stream); }
-  bool HasInput(const Stream& stream) override { return sim::Socket::InputOf(stream) > 0; }
+  size_t InputOf(const Stream& stream) override { return sim::Socket::InputOf(stream); }
 };
 
 void KeepTime(Runtime& runtime, const std::shared_ptr<gateway::SenderQuarantine>& fences) {
