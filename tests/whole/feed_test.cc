@@ -69,6 +69,14 @@ TEST_F(ChangeFeed, ARangeDeletionIsADeletionOfEachKeyThatItFound) {
               AllOf(HasSubstr("{t}a1"), HasSubstr("{t}b1"), Not(HasSubstr("{t}a2"))));
 }
 
+TEST_F(ChangeFeed, AnMsetThatNamesAKeyTwiceShowsOnlyItsLastValue) {
+  Begin();
+  const UnixMs time = archive.AwaitPresent().value();
+  ASSERT_EQ(PlainClient(cluster, gateway).Call({"MSET", "{t}a", "first", "{t}b", "v", "{t}a", "last"}), "OK");
+  ASSERT_TRUE(Succeeded(MirrorFrom(time).Check()));
+  EXPECT_THAT(Connect().Call(ReadFrom(time, "changes/*a")), AllOf(HasSubstr("last"), Not(HasSubstr("first"))));
+}
+
 TEST_F(ChangeFeed, APatternLeavesOutOtherKeysAndNoResolvedOrGap) {
   Begin();
   for (const char* key : {"out:1", "in:out:2", "out:a/b", "out"}) Put(key, "v");

@@ -42,7 +42,7 @@ class KeyJob : public Job {
 
   Query MakeQuery() const override { return transaction_.MakeQuery(); }
   size_t request_bytes() const override { return sizeof(KeyJob) + transaction_.bytes(); }
-  std::vector<Bytes> TakeMadeValues() override { return transaction_.TakeEditedValues(); }
+  std::vector<Bytes> TakeMadeValues() override { return transaction_.TakeValues(); }
 
   Outcome Run(std::span<const Row> rows, std::vector<Mutation>& changes) override {
     if (clock_ != nullptr) {

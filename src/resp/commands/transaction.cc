@@ -157,10 +157,12 @@ Parse<std::vector<Mutation>> Transaction::Run(std::span<const Row> rows, Reply& 
   return changes;
 }
 
-std::vector<Bytes> Transaction::TakeEditedValues() {
+std::vector<Bytes> Transaction::TakeValues() {
   std::vector<Bytes> values;
+  if (std::ranges::none_of(steps_, &Step::UsesValues)) return values;
   for (Cell& cell : cells_) {
-    if (std::exchange(cell.edited, nullptr)) values.push_back(std::exchange(cell.value, {}));
+    cell.edited = nullptr;
+    if (!cell.value.empty()) values.push_back(std::exchange(cell.value, {}));
   }
   return values;
 }

@@ -53,8 +53,9 @@ class Transaction {
   // may be empty unless reads(). Fails if the replies, or the values that it makes, pass kMaxRequestBytes, or if it
   // would take too long.
   Parse<std::vector<Mutation>> Run(std::span<const Row> rows, Reply& reply);
-  // The changes then point into the result too.
-  std::vector<Bytes> TakeEditedValues();
+  // Those that it has read or made, which would otherwise stay until its reply leaves. The changes then point into the
+  // result too.
+  std::vector<Bytes> TakeValues();
 
  private:
   struct Step {

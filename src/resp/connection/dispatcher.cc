@@ -1,8 +1,11 @@
 #include "resp/connection/dispatcher.h"
 
+#include <algorithm>
 #include <array>
+#include <boost/container/small_vector.hpp>
 #include <utility>
 
+#include "base/hash.h"
 #include "resp/connection/node_host.h"
 #include "resp/connection/scan_commands.h"
 
@@ -14,6 +17,13 @@ constexpr std::string_view kBackupsOnly = "NOPERM this user may read only from b
 bool NamesLibrary(const Command& command, Args args) {
   return command.group == Group::kConnection && command.name == "client" && args.size() == 4 &&
          Is(args[1], "setinfo") && Is(args[2], "lib-name") && !args[3].empty();
+}
+
+bool MayRepeatAKey(Args mset) {
+  boost::container::small_vector<uint64_t, 32> hashes;
+  for (size_t i = 1; i < mset.size(); i += 2) hashes.push_back(Hash(mset[i]));
+  std::ranges::sort(hashes);
+  return std::ranges::adjacent_find(hashes) != hashes.end();
 }
 
 }  // namespace
@@ -102,7 +112,8 @@ bool Dispatcher::TryPlainWrite(const Command& command, Args args, Slot slot) {
     return mutation.version && pipeline_.TryWriteIfNewer(slot, mutation, client_.protocol);
   }
   if (command.verb != Verb::kMset) return command.group == Group::kWrite && TryExpiringSet(command, args, slot);
-  if (args.size() % 2 == 0) return false;
+  // A job logs only the last value of each key, so that the feed shows none that was never stored.
+  if (args.size() % 2 == 0 || MayRepeatAKey(args)) return false;
   context_.mutations.clear();
   for (size_t i = 1; i < args.size(); i += 2) context_.mutations.push_back({args[i], args[i + 1]});
   return pipeline_.TryWrite(slot, context_.mutations);
