@@ -51,6 +51,10 @@ ones, and have only half of the places.
 | A reset with every reply sent, from Jedis | Kept. We dropped it for nameless clients, which Jedis is before version 5. A program that connects for each `INCR` was then refused from its second request on. So a nameless client's prompt reset is fenced only if the kernel had shown its reply unread for 15 ms. |
 | `QUIT` | Kept, with no new trial. PR2's tester had measured the alternative: of 200 clients that each sent `INCR` and `QUIT`, one was applied. No library is known to repeat after it. |
 
+Without the first exemption, `test_innocence.py` once had an innocent write refused. The likely cause is a killed ioredis,
+whose fence had up to 100 ms of writes whose replies it had read. The gateway now asks the kernel before it sends more
+replies to such a library, which costs a system call each time.
+
 A script that sends a write and closes without reading now loses equal writes for ten seconds. It looks like a short
 timeout.
 
@@ -65,6 +69,20 @@ drop also leaves it unsent, and 5 writes still doubled.
 
 A write takes 8 bytes for up to a minute, so 200,000 a second from clients with no name take 96 MB. That is bounded by a
 sixteenth of `--memory`. The table of marks is a file of 16 MiB.
+
+One connection sent 800,000 writes of 100 bytes, in pipelines of 4,000, to a gateway of one thread. The two programs
+took turns, on a machine that had two to three times more work than cores. These are the gateway's CPU time for each
+write, in ns, and its peak of memory after both kinds.
+
+| | 0.6.0 | With marks |
+|---|---|---|
+| `SET` | 437, 490, 461, 518, 408, 538 | 510, 510, 551, 623, 591, 569 |
+| `SET ... IFNEWER` | 512, 542, 521, 577, 522, 650 | 602, 646, 669, 618, 634, 714 |
+| Memory | 17 MB | 31 MB |
+
+The medians rose by 18 and 20%. A profile gives about 9% of the time to hashing and keeping marks, and 4% to the parsing
+of `SET`'s options, which another fix brought. A deque in place of the ring of unanswered marks gained nothing: 567 to
+674 ns, and 662 to 780.
 
 The drain's parser, the chain of origins, the two generations of keys and the tables of keys are gone. But the code did
 not shrink: marks, the exact hand-over and the probes took about 700 lines more than went.

@@ -325,6 +325,12 @@ void ConnectionTracker::Tick(const Flow& flow) {
     requests_.written().Forget();
 }
 
+void ConnectionTracker::BeforeReplies() {
+  RecentWrites& written = requests_.written();
+  if (!local_ || written.bytes() == 0 || !wrote() || requests_.empty() || !SharesConnection(client_)) return;
+  if (stream_->queued_bytes() == 0 && HasReadAll()) written.Forget();
+}
+
 void ConnectionTracker::OnReadAll(const Flow& flow) {
   if (!SharesConnection(client_) || stream_->queued_bytes() > 0) return;
   requests_.written().Forget();

@@ -104,6 +104,8 @@ class ConnectionTracker {
   // Call the first after each step, and the second ten times a second.
   void Watch(const Flow& flow);
   void Tick(const Flow& flow);
+  // Call it before replies may leave. Once they have, nothing shows that the earlier ones were read.
+  void BeforeReplies();
   // Call it before input that has waited is run.
   void OnResume(const Flow& flow);
   void OnEnd(const Flow& flow, End end);

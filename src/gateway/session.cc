@@ -436,6 +436,7 @@ bool Session::OnInputEnd() {
 }
 
 void Session::Step(bool news) {
+  if (stream_) dispatcher_.connection_tracker().BeforeReplies();
   dispatcher_.Advance(stream_.get(), news);
   if (!stream_) return;
   if (overdraft_.held()) RepayOverdraft();

@@ -154,6 +154,18 @@ def test_only_the_keys_of_the_unfinished_call_are_fenced(gateway, way):
     assert replies == [":2", ":1", "-UNCERTAIN"]
 
 
+@WAYS
+def test_of_a_shared_connection_that_never_rests_no_write_is_fenced_whose_reply_was_read(gateway, way):
+    client = connect(gateway, way)
+    assert client.ask("CLIENT SETINFO LIB-NAME ioredis") == "+OK"
+    client.send(f"INCR read-{way}\r\nINCR ")
+    assert client.line() == ":1"
+    client.send(f"left-{way}\r\n")
+    client.socket.recv(1, socket.MSG_PEEK)
+    client.close()
+    assert [connect(gateway, way).ask(f"INCR {key}-{way}")[:10] for key in ("read", "left")] == [":2", "-UNCERTAIN"]
+
+
 def test_a_call_that_times_out_does_not_fence_other_writes_to_the_keys_of_the_one_before_it(gateway):
     client = connect(gateway)
     assert client.ask("SET earlier 1") == "+OK"
