@@ -195,10 +195,13 @@ class Rebuild final : public ValueRebuild {
 
 }  // namespace
 
-std::optional<ValueGuide> ValueGuide::Of(const RunInfo& run, FileId values) {
-  const auto use = std::ranges::find(run.values, values, [](const ValueFileUse& each) { return each.file.id; });
-  if (use == run.values.end() || use->live_bytes < run.table.bytes) return std::nullopt;
-  return ValueGuide{values, run.table, run.entries, run.after, run.upto};
+std::map<FileId, ValueGuide> ValueGuide::AllOf(const RunInfo& run) {
+  std::map<FileId, ValueGuide> guides;
+  for (const ValueFileUse& use : run.values) {
+    if (use.live_bytes >= run.table.bytes)
+      guides.emplace(use.file.id, ValueGuide{use.file.id, run.table, run.entries, run.after, run.upto});
+  }
+  return guides;
 }
 
 std::unique_ptr<ValueRebuild> ValueRebuild::Start(const ValueGuide& guide, StoredFile& table, ValueStock stock,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -15,8 +16,8 @@ struct ValueGuide {
   LogIndex after = 0;
   LogIndex upto = 0;
 
-  // Nothing unless `run` points at more of the file than its table would cost to read.
-  static std::optional<ValueGuide> Of(const RunInfo& run, FileId values);
+  // For each value file of which `run` points at more than its table would cost to read.
+  static std::map<FileId, ValueGuide> AllOf(const RunInfo& run);
 };
 
 // Makes a copy of another node's value file from values that this node has already. A value counts as found only if it

@@ -26,7 +26,7 @@ class Rebuilding : public testing::Test {
     const std::string content = ContentOf(*there_.store, values.id);
     const auto table = Must(Deliver(*here_.store, run.table, ContentOf(*there_.store, run.table.id)));
     if (damage_table_) here_.drive().Damage(here_.PathOf(run.table.id), run.table.bytes / 2);
-    const auto rebuild = ValueRebuild::Start(ValueGuide::Of(run, values.id).value(), *table, std::move(stock), kLarge);
+    const auto rebuild = ValueRebuild::Start(ValueGuide::AllOf(run).at(values.id), *table, std::move(stock), kLarge);
     const auto file = Must(here_.store->Receive(kShard, values));
     Must(file->Append(content.substr(0, head)));
     uint64_t fetched = 0;
@@ -123,7 +123,7 @@ TEST_F(Rebuilding, IsNotWorthReadingALargeTable) {
   Model model{*model_.begin()};
   for (int i = 0; i < 2000; ++i) model[fmt::format("small-{}", i)].value = "v";
   const RunInfo run = Write(there_, model)->info();
-  EXPECT_FALSE(ValueGuide::Of(run, run.values.at(0).file.id));
+  EXPECT_FALSE(ValueGuide::AllOf(run).contains(run.values.at(0).file.id));
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "runtime/damage.h"
 
@@ -14,7 +15,7 @@ constexpr ptrdiff_t kLiveSlotsPerSource = 8;  // So that a frozen source can't t
 constexpr size_t kHistorySlots = 32;          // Fewer, if their files are large enough to fill the window.
 constexpr uint64_t kLeastLoad = LinkWindow::kMostBytes / kHistorySlots;
 constexpr size_t kShardsSearchedForASource = 256;
-// Thousands of shards can wait for a few sources, so only a tick looks at them all.
+// Thousands of shards, or of one shard's files, can wait for a few sources, so only a tick looks at them all.
 constexpr size_t kWaitersTriedAtOnce = 16;
 constexpr ptrdiff_t kMostLiveFilesToldSingly = 32;  // More than a hand-off has.
 constexpr Duration kRetryPause = 50ms;
@@ -101,7 +102,7 @@ void Puller::StartHistory() {
     for (uint64_t most_load = kLeastLoad; most_load <= LinkWindow::kMostBytes; most_load *= 2) {
       size_t left = most_load == LinkWindow::kMostBytes ? SIZE_MAX : kShardsSearchedForASource;
       for (auto next = first; next != end && left-- > 0 && HasSlot(false); ++next)
-        StartSome(next->second, queues_.at(next->second), false, most_load);
+        StartSome(next->second, queues_.at(next->second), false, SIZE_MAX, most_load);
     }
     first = end;
   }
@@ -116,12 +117,13 @@ void Puller::NoteLoads() {
 
 void Puller::Pump() {
   StartHistory();
-  size_t patience = std::exchange(ticked_, false) ? line_.size() : kWaitersTriedAtOnce;
+  const bool ticked = std::exchange(ticked_, false);
+  size_t patience = ticked ? line_.size() : kWaitersTriedAtOnce;
   for (size_t left = line_.size(); left > 0 && patience > 0 && HasSlot(true); --left) {
     const ShardId shard = line_.front();
     line_.pop_front();
     const auto queue = queues_.find(shard);
-    if (queue != queues_.end() && StartSome(shard, queue->second, true)) {
+    if (queue != queues_.end() && StartSome(shard, queue->second, true, ticked ? SIZE_MAX : kWaitersTriedAtOnce)) {
       line_.push_back(shard);
       --patience;
     } else {
@@ -135,7 +137,7 @@ void Puller::Refill() {
   for (Transfer* transfer : history_transfers_) transfer->RequestChunks();
 }
 
-bool Puller::StartSome(ShardId shard, Queue& queue, bool live, uint64_t most_load) {
+bool Puller::StartSome(ShardId shard, Queue& queue, bool live, size_t patience, uint64_t most_load) {
   const Instant now = parts_.runtime.Now();
   bool waits = false;
   for (auto& [id, entry] : queue.entries) {
@@ -146,6 +148,7 @@ bool Puller::StartSome(ShardId shard, Queue& queue, bool live, uint64_t most_loa
     const bool due = entry.not_before <= now && !(guide && AwaitsTable(queue, *guide));
     const std::optional<NodeId> source = due ? ChooseSource(entry) : std::nullopt;
     waits |= !source;
+    if (due && !source && --patience == 0) return true;
     if (!source) continue;
     if (const auto load = loads_.find(*source); load != loads_.end() && load->second >= most_load) return true;
     const bool repair = parts_.store->Find(shard, id) != nullptr;
@@ -153,7 +156,10 @@ bool Puller::StartSome(ShardId shard, Queue& queue, bool live, uint64_t most_loa
         std::make_unique<Transfer>(parts_, shard, entry.want.file, entry.want.claimant, *source, live,
                                    repair || entry.failures > 0 ? std::nullopt : guide,
                                    [this, key, repair](Transfer::Outcome outcome) { OnEnd(key, repair, outcome); });
-    if (live) continue;
+    if (live) {
+      ++live_slots_[*source];
+      continue;
+    }
     history_transfers_.push_back(transfers_[key].get());
     NoteLoads();
   }
@@ -174,15 +180,16 @@ std::optional<NodeId> Puller::ChooseSource(Entry& entry) const {
   }
   const NodeId source = sources[entry.turn % sources.size()];
   if (!entry.want.live) return source;
-  const auto in_use = std::ranges::count_if(
-      transfers_, [source](const auto& item) { return item.second->live() && item.second->source() == source; });
-  if (in_use >= kLiveSlotsPerSource) return std::nullopt;
+  const auto in_use = live_slots_.find(source);
+  if (in_use != live_slots_.end() && in_use->second >= kLiveSlotsPerSource) return std::nullopt;
   return source;
 }
 
 void Puller::OnEnd(Key key, bool repair, Transfer::Outcome outcome) {
   if (std::erase(history_transfers_, transfers_.at(key).get()) > 0) NoteLoads();
-  const bool live = transfers_.extract(key).mapped()->live();
+  const bool live = transfers_.at(key)->live();
+  if (live) --live_slots_[transfers_.at(key)->source()];
+  transfers_.erase(key);
   bool tell_later = false;
   const bool done = outcome == Transfer::Outcome::kDone;
   if (done && repair) {
@@ -196,7 +203,8 @@ void Puller::OnEnd(Key key, bool repair, Transfer::Outcome outcome) {
     auto& entries = queue->second.entries;
     if (done) entries.erase(key.second);
     const auto is_live = [](const auto& each) { return each.second.want.live; };
-    tell_later = live ? std::ranges::count_if(entries, is_live) > kMostLiveFilesToldSingly : !entries.empty();
+    auto some_live = entries | std::views::filter(is_live) | std::views::take(kMostLiveFilesToldSingly + 1);
+    tell_later = live ? std::ranges::distance(some_live) > kMostLiveFilesToldSingly : !entries.empty();
     if (const auto entry = entries.find(key.second); entry != entries.end()) {
       Postpone(entry->second, outcome);
       if (entry->second.want.live) Enqueue(key.first);

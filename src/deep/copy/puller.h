@@ -57,8 +57,8 @@ class Puller {
   void Refill();
   void Enqueue(ShardId shard);
   // Returns whether some file of that kind has yet to start.
-  // It stops at an old file whose source has `most_load` or more.
-  bool StartSome(ShardId shard, Queue& queue, bool live, uint64_t most_load = UINT64_MAX);
+  // It stops at an old file whose source has `most_load` or more, and at the `patience`th whose source has no slot.
+  bool StartSome(ShardId shard, Queue& queue, bool live, size_t patience, uint64_t most_load = UINT64_MAX);
   void StartHistory();
   void NoteLoads();
   static bool AwaitsTable(const Queue& queue, const ValueGuide& guide);
@@ -78,6 +78,7 @@ class Puller {
   std::set<ShardId> untold_;                  // Of a change, until the next Tick.
   std::vector<Transfer*> history_transfers_;  // Oldest first.
   std::map<NodeId, uint64_t> loads_;          // Their share of the slots, by source, in bytes.
+  std::map<NodeId, ptrdiff_t> live_slots_;    // In use, by source.
   uint64_t files_repaired_ = 0;
   Deferred pump_;
   Deferred refill_;

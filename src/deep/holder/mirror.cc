@@ -30,12 +30,14 @@ bool SameTree(const Manifest& one, const Manifest& other) {
          one.logged() == other.logged() && FilesOf(one) == FilesOf(other);
 }
 
-std::optional<ValueGuide> GuideIn(const Manifest& manifest, FileId file) {
+// The first run that names a file decides, and a table has no guide.
+std::map<FileId, std::optional<ValueGuide>> GuidesIn(const Manifest& manifest) {
+  std::map<FileId, std::optional<ValueGuide>> guides;
   for (const RunInfo& run : manifest.runs) {
-    if (run.table.id == file) break;
-    if (auto guide = ValueGuide::Of(run, file)) return guide;
+    guides.emplace(run.table.id, std::nullopt);
+    for (const auto& guide : ValueGuide::AllOf(run)) guides.insert(guide);
   }
-  return std::nullopt;
+  return guides;
 }
 
 }  // namespace
@@ -382,9 +384,10 @@ void Mirror::WantMissing(std::vector<FileInfo> missing, std::map<FileId, Puller:
   const uint64_t leave = repairs ? 0 : stands_in ? parts_.room.MarginForOptional() : parts_.room.MarginForMissing();
   refuses_missing_ = !Book(DiskRoom::Use::kMissing, missing, leave, stands_in);
   if (refuses_missing_) return;
+  std::map<FileId, std::optional<ValueGuide>> guides;
+  if (caught_up_ && !missing.empty()) guides = GuidesIn(manifest_);
   for (const FileInfo& file : missing)
-    wants[file.id] = {file, SourcesOf(file, caught_up_), caught_up_,
-                      caught_up_ ? GuideIn(manifest_, file.id) : std::nullopt};
+    wants[file.id] = {file, SourcesOf(file, caught_up_), caught_up_, guides[file.id]};
 }
 
 bool Mirror::Book(DiskRoom::Use use, const std::vector<FileInfo>& files, uint64_t leave, bool optional) {

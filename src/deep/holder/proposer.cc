@@ -156,9 +156,11 @@ void Proposer::SendStages() {
     if (!target.resend.Due(parts_.runtime.Now(), patient)) continue;
     Stage stage{shard_, placement_.epoch, sequence_, committed_.version, {}};
     for (const Job& job : jobs_) {
+      if (job.edit.new_files.empty()) continue;
+      const std::map<FileId, ValueGuide> guides = ValueGuide::AllOf(*job.edit.output);
       for (const FileInfo& file : job.edit.new_files) {
         stage.files.push_back(file);
-        if (const auto guide = ValueGuide::Of(*job.edit.output, file.id)) stage.guides.push_back(*guide);
+        if (const auto guide = guides.find(file.id); guide != guides.end()) stage.guides.push_back(guide->second);
       }
     }
     if (const RunInfo* run = hand_off()) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <map>
 #include <set>
 #include <vector>
@@ -21,7 +20,8 @@ class Staging {
     sequence_ = stage.sequence;
     for (const FileInfo& file : files_) dropped_[file] = stage.version;
     files_ = stage.files;
-    guides_ = stage.guides;
+    guides_.clear();
+    for (const ValueGuide& guide : stage.guides) guides_.emplace(guide.values, guide);
     hand_off_ = {stage.hand_off_files.begin(), stage.hand_off_files.end()};
     hand_off_need_ = stage.hand_off_need;
     for (const FileInfo& file : files_) dropped_.erase(file);
@@ -36,8 +36,8 @@ class Staging {
   bool InHandOff(FileId file) const { return hand_off_.contains(file); }
   const MergeNeed& hand_off_need() const { return hand_off_need_; }
   std::optional<ValueGuide> GuideTo(FileId file) const {
-    const auto found = std::ranges::find(guides_, file, &ValueGuide::values);
-    return found == guides_.end() ? std::nullopt : std::optional(*found);
+    const auto found = guides_.find(file);
+    return found == guides_.end() ? std::nullopt : std::optional(found->second);
   }
 
   void AddFilesTo(std::vector<FileInfo>& files) const {
@@ -48,7 +48,7 @@ class Staging {
  private:
   uint64_t sequence_ = 0;
   std::vector<FileInfo> files_;
-  std::vector<ValueGuide> guides_;
+  std::map<FileId, ValueGuide> guides_;
   std::set<FileId> hand_off_;
   MergeNeed hand_off_need_;
   std::map<FileInfo, uint64_t> dropped_;  // No longer staged, and kept until this manifest version is seen.
