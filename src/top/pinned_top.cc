@@ -23,18 +23,21 @@ Entries Within(Entries entries, const KeyRange& range) {
 struct Merged {
   std::vector<Entry> entries;
   std::optional<std::string_view> left_from;  // The first key that there was no room for.
+  bool fills_step = false;
 };
 
-// Merges `sources`, newest first, as far as the query's limit or `most` entries reach.
+// Merges `sources`, newest first, as far as the query's limit, its step or `most` entries reach.
 Merged MergeToLimit(std::vector<Entries> sources, const Query& query, size_t most) {
   const auto next_of = [&query](Entries source) { return query.reverse ? source.back() : source.front(); };
   Merged merged;
+  uint64_t bytes = 0;
   for (uint32_t live = 0; (live < query.limit || query.one_per_tag) && !sources.empty();) {
     Entry first = next_of(sources.front());
     for (const Entries source : sources) {
       if (Precedes(next_of(source).key, first.key, query.reverse)) first = next_of(source);
     }
-    if (merged.entries.size() == most) {
+    merged.fills_step = query.step && !query.one_per_tag && live > 1 && bytes > query.step->bytes;
+    if (merged.entries.size() == most || merged.fills_step) {
       merged.left_from = first.key;
       break;
     }
@@ -43,7 +46,9 @@ Merged MergeToLimit(std::vector<Entries> sources, const Query& query, size_t mos
     }
     std::erase_if(sources, [](Entries source) { return source.empty(); });
     merged.entries.push_back(first);
-    live += IsGone(first.state, query.wall) && !(query.with_deletions && VersionOf(first.state)) ? 0 : 1;
+    if (IsGone(first.state, query.wall) && !(query.with_deletions && VersionOf(first.state))) continue;
+    ++live;
+    bytes += StepBytes(first.key, 0);
   }
   if (query.reverse) std::ranges::reverse(merged.entries);
   return merged;
@@ -83,7 +88,7 @@ Result<Found> PinnedTop::Find(const Query& query, bool keep_tombstones, Io io) c
   if (sources.size() < 2) return search(sources.empty() ? Entries() : sources[0], query);
   const Merged merged = MergeToLimit(std::move(sources), query, io.blocking ? kMostEntries : kMostEntriesOnLoop);
   if (!merged.left_from) return search(merged.entries, query);
-  if (!io.blocking) return Fail(Code::kWouldBlock, "the memtables hold many rows in the range");
+  if (!io.blocking && !merged.fills_step) return Fail(Code::kWouldBlock, "the memtables hold many rows in the range");
 
   // The runs say nothing of keys that the memtables' remaining entries may hide.
   Row stop = StopAt({*merged.left_from, true}, query.reverse);
