@@ -72,6 +72,8 @@ class ReadListener {
   // OnConfirmed follows, or else OnRead with an error or a `withheld` row. No client may see the value before.
   virtual bool OnFoundEarly(Ticket ticket, std::optional<std::string_view> value, LogIndex position) = 0;
   virtual void OnConfirmed(Ticket ticket) = 0;
+  // Whether a Get's large value is worth copying. If not, its row may be `withheld`.
+  virtual bool HasRoomFor(Ticket ticket, size_t bytes) = 0;
 };
 
 // Gets the current rows of an update's keys, and returns the changes to make, which may be none. What they point at

@@ -169,14 +169,25 @@ void EventLoop::Stop() {
 }
 
 void EventLoop::Run() {
+  cpu_used_ = ThreadCpuTime();
   while (!halted_) {
     Poll();
     RunSubmitted();
     RunTimers();
     while (!posted_.empty()) RunBatch(posted_);
     EndTurn();
+    MeasureTurn();
     if (stopping_ && stopping_.exchange(false)) return;
   }
+}
+
+void EventLoop::MeasureTurn() {
+  const Instant now = BootClock();
+  if (now - cpu_looked_at_ < kCpuLookGap) return;
+  cpu_looked_at_ = now;
+  const Duration before = std::exchange(cpu_used_, ThreadCpuTime());
+  const Duration used = std::min(cpu_used_ - before, now - turn_began_);
+  if (used >= least_long_turn_) on_long_turn_(used);
 }
 
 void EventLoop::AwaitTurn() {
@@ -192,9 +203,9 @@ void EventLoop::RestInStream() {
   if (now >= *stream_until_) return stream_until_.reset();
   const bool has_work = !posted_.empty() || !at_turn_end_.empty() || (!timers_.empty() && timers_.front().due <= now);
   const Duration gap = std::min(std::max(turn_events_, 1) * kRestForEvent, kLongestRest);
-  turn_began_ = has_work ? now : std::max(now, turn_began_ + gap);
-  std::this_thread::sleep_for(turn_began_ - now);
-  busy_time_ -= turn_began_ - now;
+  rest_ended_ = has_work ? now : std::max(now, rest_ended_ + gap);
+  std::this_thread::sleep_for(rest_ended_ - now);
+  busy_time_ -= rest_ended_ - now;
 }
 
 void EventLoop::Poll() {
@@ -204,7 +215,9 @@ void EventLoop::Poll() {
   if (sleeps) busy_time_ += BootClock() - busy_since_;
   const int count = epoll_wait(epoll_.get(), events_.data(), static_cast<int>(events_.size()), sleeps ? -1 : 0);
   TERCET_CHECK(count >= 0 || errno == EINTR);
-  if (sleeps) busy_since_ = BootClock();
+  ++turn_number_;
+  turn_began_ = BootClock();
+  if (sleeps) busy_since_ = turn_began_;
   {
     const std::lock_guard lock(mutex_);
     asleep_ = false;

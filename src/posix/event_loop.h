@@ -54,6 +54,14 @@ class EventLoop {
   // How long it has had work so far, with the time in which it was kept from its core meanwhile.
   Duration BusyTime() const { return busy_time_ + (BootClock() - busy_since_); }
 
+  uint64_t turn_number() const { return turn_number_; }
+  Duration TurnLength() const { return BootClock() - turn_began_; }
+  // `tell` gets the CPU time of each turn that took at least `least`. It may be up to kCpuLookGap too high.
+  void OnLongTurn(Duration least, Callback<Duration> tell) {
+    least_long_turn_ = least;
+    on_long_turn_ = std::move(tell);
+  }
+
   void Post(Task task) { posted_.push_back(std::move(task)); }
   void After(Duration delay, Task task);
   // Calls OnTurnEnd when no posted task is left.
@@ -70,6 +78,9 @@ class EventLoop {
   void DropTasks();
 
  private:
+  // Reading the thread's CPU clock is a system call, and most turns are too short to matter.
+  static constexpr Duration kCpuLookGap = 5ms;
+
   struct Timer {
     Instant due;
     uint64_t order;
@@ -99,6 +110,7 @@ class EventLoop {
   void RunSubmitted();
   void RunTimers();
   void EndTurn();
+  void MeasureTurn();
   void RunBatch(std::vector<Task>& tasks);
 
   Fd epoll_;
@@ -123,7 +135,13 @@ class EventLoop {
   Duration turn_gap_{};
   Instant next_turn_at_;
   std::optional<Instant> stream_until_;
-  Instant turn_began_;  // Kept only in a stream.
+  uint64_t turn_number_ = 1;
+  Instant turn_began_ = BootClock();
+  Instant rest_ended_;  // Kept only in a stream.
+  Instant cpu_looked_at_;
+  Duration cpu_used_{};  // By then.
+  Duration least_long_turn_ = Duration::max();
+  Callback<Duration> on_long_turn_;
   int turn_events_ = 0;
   std::vector<Task> posted_;
   std::vector<std::shared_ptr<Watcher>> at_turn_end_;

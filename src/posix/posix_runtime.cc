@@ -37,6 +37,8 @@ constexpr int kWorkerNiceness = 5;
 // Lets reads go first, yet leaves merges a third of a core that they share with one, as debt must drain.
 constexpr int kBackgroundNiceness = kWorkerNiceness + 3;
 constexpr Duration kLookAtFoldersEvery = 1s;
+constexpr Duration kLongTurn = 25ms;
+constexpr Duration kLoggedTurn = 100ms;
 constexpr rlim_t kReservedDescriptors = 1 << 16;
 
 class Impl final : public PosixRuntime {
@@ -57,6 +59,7 @@ class Impl final : public PosixRuntime {
         helper_(*loop_, {"tercet-net", kHelperThreads}),
         network_(*this, *loop_, helper_, source) {
     loop_->SpaceTurns(options.turn_gap);
+    loop_->OnLongTurn(kLongTurn, [this](Duration cpu) { NoteLongTurn(cpu); });
     if (!folders_.empty()) WatchFolders();
   }
 
@@ -84,6 +87,7 @@ class Impl final : public PosixRuntime {
   Duration LoopBusyTime() override {
     return busy_time_.Note(loop_->BusyTime(), posix::ThreadCpuTime() + ReadThreadQueueTime());
   }
+  LoopTurn CurrentTurn() override { return {loop_->turn_number(), loop_->TurnLength()}; }
   MachineTimes MachineCpuTimes() override { return ReadMachineTimes(); }
 
   // The kernel starts the bound at its highest value, and lets it grow back to that if no daemon lowers it. The flag
@@ -153,6 +157,12 @@ class Impl final : public PosixRuntime {
   }
 
  private:
+  void NoteLongTurn(Duration cpu) {
+    Count("loop.long_turns");
+    Count("loop.long_turn_ms", cpu / 1ms);
+    if (cpu >= kLoggedTurn) Log(Severity::kInfo, fmt::format("one turn of the loop took {} ms of CPU time", cpu / 1ms));
+  }
+
   std::unique_ptr<Disk> Adopt(std::unique_ptr<LockedFolder> folder, const FolderKind& kind) {
     if (!folder) return nullptr;
     folders_.emplace_back(&folder->pinned(), kind.name);

@@ -30,6 +30,12 @@ enum class Pool : uint8_t {
 
 enum class Severity : uint8_t { kDebug, kInfo, kWarning, kError };
 
+// One pass of the event loop, from its input to its output.
+struct LoopTurn {
+  uint64_t number = 0;  // From 1.
+  Duration length{};    // So far.
+};
+
 using Counters = std::map<std::string, uint64_t, std::less<>>;
 
 // All that a process's logic knows of the world. src/posix is the real one and src/sim the deterministic one.
@@ -50,6 +56,10 @@ class Runtime {
   virtual Duration LoopCpuTime() = 0;
   // For how long it has had work so far, whether it ran, waited for a core or had its core stolen.
   virtual Duration LoopBusyTime() = 0;
+  // Work that may be long asks a TurnShare, which judges by this.
+  virtual LoopTurn CurrentTurn() = 0;
+  // Nothing in production. The simulator's clock stands during a turn, whose length is the sum of these estimates.
+  virtual void Spend(Duration /*work*/) {}
   // All zero where the kernel does not tell.
   virtual MachineTimes MachineCpuTimes() { return {}; }
   virtual uint64_t Random() = 0;

@@ -41,6 +41,7 @@ void Loop::Pause(bool paused) {
 
 void Loop::Enter(Task& task) {
   entered_ = true;
+  turn_ = {turn_.number + 1};
   task();
   task = nullptr;
   if (!turn_end_due_ && (!posted_.empty() || !output_.empty())) {
@@ -76,6 +77,7 @@ void Loop::EndTurnAfter(Duration delay) {
 void Loop::RunChargedTurn() {
   if (paused_ || held_.empty()) return;
   busy_ = entered_ = true;
+  turn_ = {turn_.number + 1};
   while (alive_ && !held_.empty()) {
     owed_ += cost_.per_event;
     TakeFront(held_)();

@@ -3,6 +3,7 @@
 #include <deque>
 #include <vector>
 
+#include "runtime/runtime.h"
 #include "sim/scheduler.h"
 #include "sim/world.h"
 
@@ -23,6 +24,8 @@ class Loop final : public Executor {
   Duration paid() const { return paid_; }
   // The same, with the time in which those turns waited for a core.
   Duration occupied() const { return occupied_; }
+  const LoopTurn& turn() const { return turn_; }
+  void Lengthen(Duration work) { turn_.length += work; }
   // Whether one of its tasks is on the stack.
   bool entered() const { return entered_; }
 
@@ -49,6 +52,7 @@ class Loop final : public Executor {
 
   Scheduler& scheduler_;
   const CpuCost& cost_;
+  LoopTurn turn_{1};
   Duration owed_{};  // For this turn.
   Duration paid_{};
   Duration occupied_{};

@@ -53,6 +53,8 @@ class Process final : public Runtime {
   std::optional<Duration> WallClockBound() override { return wall_clock_.bound; }
   Duration LoopCpuTime() override { return loop_.paid(); }
   Duration LoopBusyTime() override { return loop_.occupied(); }
+  LoopTurn CurrentTurn() override { return loop_.turn(); }
+  void Spend(Duration work) override { loop_.Lengthen(work); }
   uint64_t Random() override { return surroundings_.scheduler.random().Next(); }
   void Post(Task task) override;
   void After(Duration delay, Task task) override;

@@ -16,6 +16,9 @@ static_assert(ChunkPool::kChunkBytes <= EntryIndex::kMostExtentBytes);
 // the allowance grows with the table.
 constexpr uint64_t kLeastUnsortedBytes = 16 * kKiB;
 constexpr uint64_t kUnsortedShare = 64;
+// Many scans filter the same few writes, though. They are sorted in once that has cost about as much as the pass.
+constexpr uint64_t kLeastFilteredBytes = 256 * kKiB;
+constexpr uint64_t kFiltersPerSort = 4;
 
 // A mark follows the last one by this share of all that is before it, within bounds.
 constexpr uint64_t kMarkShare = 16;
@@ -111,8 +114,13 @@ std::optional<Entry> Memtable::Find(std::string_view key, uint64_t hash) {
 
 MemtableSlice Memtable::Slice(const KeyRange& range) { return Claim(*this, range).Take(); }
 
-void Memtable::SortIfManyUnsorted() {
-  if (appended_bytes_ - sorted_end_.bytes > std::max(kLeastUnsortedBytes, appended_bytes_ / kUnsortedShare)) Sorted();
+void Memtable::SortIfWorthwhile() {
+  const uint64_t unsorted = appended_bytes_ - sorted_end_.bytes;
+  filtered_bytes_ += unsorted;
+  if (unsorted > std::max(kLeastUnsortedBytes, appended_bytes_ / kUnsortedShare) ||
+      filtered_bytes_ > std::max(kLeastFilteredBytes, kFiltersPerSort * appended_bytes_)) {
+    Sorted();
+  }
 }
 
 Memtable::Claim::Claim(Memtable& memtable, const KeyRange& range)
@@ -124,11 +132,11 @@ Memtable::Claim::Claim(Memtable& memtable, const KeyRange& range)
       slice_{memtable.arena_} {
   memtable.claims_.push_back(*this);
   // A large group is scanned like any other range, and can share a sort only if that is known now.
-  if (memtable.has_large_group_ && TryAsGroup()) {
+  if (!memtable.large_groups_.empty() && TryAsGroup()) {
     unlink();
     return;
   }
-  if (!group_) memtable.SortIfManyUnsorted();
+  if (!group_) memtable.SortIfWorthwhile();
   slice_.older = memtable.sorted_;
   unsorted_ = memtable.sorted_end_;
 }
@@ -140,11 +148,14 @@ MemtableSlice Memtable::Claim::Take() && {
 
 bool Memtable::Claim::TryAsGroup() {
   if (!group_) return false;
+  const std::string_view group = *std::exchange(group_, std::nullopt);
+  if (memtable_.large_groups_.contains(group)) return false;
   memtable_.PrepareToRead();
-  auto entries = memtable_.index_.FindGroup(*group_, end_place_, memtable_.claims_.front().end_place_);
-  group_.reset();
-  memtable_.has_large_group_ |= !entries;
-  if (!entries) return false;
+  auto entries = memtable_.index_.FindGroup(group, end_place_, memtable_.claims_.front().end_place_);
+  if (!entries) {
+    memtable_.large_groups_.emplace(group);
+    return false;
+  }
   std::erase_if(*entries, [this](const Entry& entry) { return !range_.Contains(entry.key); });
   std::ranges::sort(*entries, [](const Entry& a, const Entry& b) { return CompareKeys(a.key, b.key) < 0; });
   slice_.recent = std::move(*entries);
@@ -169,6 +180,7 @@ void Memtable::Claim::Settle() {
 }
 
 std::shared_ptr<SortedEntries> Memtable::Sorted() {
+  filtered_bytes_ = 0;
   std::vector<std::string_view> batches;
   Advance(sorted_end_, [&batches](std::string_view entries) { batches.push_back(entries); });
   if (!sorted_ || !batches.empty()) sorted_ = std::make_shared<SortedEntries>(arena_, sorted_, std::move(batches));

@@ -3,6 +3,8 @@
 #include <boost/intrusive/list.hpp>
 #include <memory>
 #include <optional>
+#include <set>
+#include <string>
 #include <vector>
 
 #include "base/ids.h"
@@ -94,7 +96,8 @@ class Memtable {
   // Passes on whole entries from `cursor` to the end, or until it has come `end_bytes` far.
   template <class Consumer>
   void Advance(Cursor& cursor, Consumer consume, uint64_t end_bytes = UINT64_MAX) const;
-  void SortIfManyUnsorted();
+  // For a scan that would filter the unsorted writes.
+  void SortIfWorthwhile();
   // The last `warm_bytes` have just been written.
   void Index(uint64_t warm_bytes);
 
@@ -107,11 +110,12 @@ class Memtable {
   Cursor indexed_;
   std::shared_ptr<SortedEntries> sorted_;
   Cursor sorted_end_;
+  uint64_t filtered_bytes_ = 0;  // By scans, since then.
   std::vector<std::pair<LogIndex, Cursor>> marks_;
   using ClaimHook = boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
   boost::intrusive::list<Claim, boost::intrusive::base_hook<ClaimHook>, boost::intrusive::constant_time_size<false>>
-      claims_;  // Those that have no slice yet, oldest first.
-  bool has_large_group_ = false;
+      claims_;                                       // Those that have no slice yet, oldest first.
+  std::set<std::string, std::less<>> large_groups_;  // Those that a scan has found too large for the index.
 };
 
 // The right to a slice of what a memtable holds now. The work is left until it is taken, because a scan across shards

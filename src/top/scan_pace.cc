@@ -22,6 +22,7 @@ uint64_t ScanPace::most_page_rows() const { return yielding() ? kShortPageRows :
 Duration ScanPace::WorkOf(uint64_t rows, uint64_t bytes) { return 10us + Duration(500 * rows + bytes); }
 
 void ScanPace::Charge(Duration work) {
+  runtime_.Spend(std::max(work, Duration()));
   if (!yielding()) return;
   owed_ = std::min(owed_ + work, kLongestWork);
   AwaitSlice();
@@ -33,7 +34,7 @@ void ScanPace::Time(absl::FunctionRef<void()> work) {
   Charge(runtime_.Now() - began);
 }
 
-bool ScanPace::has_room() const { return owed_ < kLeastSlice; }
+bool ScanPace::has_room() { return owed_ < kLeastSlice && !share_.spent(); }
 
 void ScanPace::Wait(Line line, Task go) {
   runtime_.Count("top.scan_yielded");

@@ -42,6 +42,21 @@ TEST_F(Loop, TimersRunInOrderAndNeverEarly) {
   EXPECT_THAT(order, ElementsAre(0, 1, 2));
 }
 
+TEST_F(Loop, CountsATurnThatWorksLongButNotOneThatIsKeptFromItsCore) {
+  const auto long_turns = [this] { return Counters(runtime_->counters())["loop.long_turns"]; };
+  bool ran = false;
+  runtime_->Post([&] {
+    std::this_thread::sleep_for(50ms);
+    ran = runtime_->CurrentTurn().length >= 50ms;
+  });
+  ASSERT_TRUE(Until([&] { return ran; }));
+  EXPECT_EQ(long_turns(), 0U);
+  runtime_->Post([&] {
+    for (const Duration end = runtime_->LoopCpuTime() + 50ms; runtime_->LoopCpuTime() < end;) std::this_thread::yield();
+  });
+  EXPECT_TRUE(Until([&] { return long_turns() > 0; }));
+}
+
 TEST_F(Loop, GoesOnWhileNobodyReadsItsLog) {
   std::array<int, 2> ends{};
   ASSERT_EQ(pipe(ends.data()), 0);

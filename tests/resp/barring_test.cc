@@ -17,6 +17,7 @@ class Barring : public testing::Test, ReadListener {
     return false;
   }
   void OnConfirmed(Ticket /*ticket*/) override {}
+  bool HasRoomFor(Ticket /*ticket*/, size_t /*bytes*/) override { return true; }
   bool TryWrite() {
     const Mutation mutation{"k", "v"};
     return pipeline.TryWrite(kSlot, {&mutation, 1});

@@ -11,6 +11,7 @@ The program is $TERCET, or else the release build. $TERCET_TEST_PORTS, such as 2
 import functools
 import json
 import os
+import re
 import select
 import shutil
 import signal
@@ -85,6 +86,8 @@ class Cluster:
     """
 
     host = "127.0.0.1"
+    # A test fails if one turn of a loop takes this much CPU time. A busy machine stretches that only a few times.
+    most_turn_ms = 2000
 
     def __init__(self, folder, settings=None, tls=False, **shape):
         self.dir = Path(folder)
@@ -107,7 +110,9 @@ class Cluster:
     def __exit__(self, failure, *_):
         if failure:
             self.print_logs()
+        turns = self.longest_turns()
         self.down()
+        assert failure or max(turns.values(), default=0) < self.most_turn_ms, f"long turns of the loop, in ms: {turns}"
 
     def run(self, *arguments, **options):
         """Runs a command that takes --dir, such as ("remove", "merge-1") or ("bench", "--duration=5s")."""
@@ -225,6 +230,12 @@ class Cluster:
 
         names = [node["name"] for node in self.nodes("control")]
         return wait_until(lambda: next(filter(leads, names), None), 90, "a leading controller")
+
+    def longest_turns(self):
+        """In ms of CPU time, for each process that has logged a long one."""
+        turns = {log.stem: re.findall(rb"one turn of the loop took (\d+) ms", log.read_bytes())
+                 for log in self.dir.glob("logs/*.log")}
+        return {name: max(map(int, found)) for name, found in turns.items() if found}
 
     def print_logs(self, lines=30):
         for log in sorted(self.dir.glob("logs/*.log")):

@@ -8,6 +8,7 @@
 #include "base/hash.h"
 #include "sim/random.h"
 #include "store/paging.h"
+#include "top/pinned_top.h"
 
 namespace tercet::memtable_test {
 namespace {
@@ -63,6 +64,38 @@ TEST(Memtable, AgreesWithAMapOnAwkwardKeys) {
       return entry.key == pair.first && entry.state == pair.second;
     }));
   }
+}
+
+TEST(Memtable, ManyScansOfALargeTagShareOneSort) {
+  Memtable memtable(std::make_shared<ChunkPool>(kMiB), nullptr);
+  std::string batch;
+  for (int i = 0; i < 1000; ++i) AppendMutation(batch, {"{t}" + std::to_string(i), "x"}, SIZE_MAX);
+  memtable.Append(batch);
+  const KeyRange range{"{t}", "{t~"};
+  size_t sorted_alone = 0;
+  for (int scan = 0; scan < 1000; ++scan) sorted_alone += memtable.Slice(range).recent.size();
+  EXPECT_LT(sorted_alone, 50'000U);
+  EXPECT_EQ(Contents(memtable.Slice(range), range).size(), 1000U);
+}
+
+// Only a search that merges thousands of entries needs a worker.
+TEST(Memtable, AStepMergesNoMoreOfSeveralThanItCanGive) {
+  const KeyRange range{"{t}", "{t~"};
+  PinnedTop pinned{.runs = std::make_shared<Runs>()};
+  for (const char* suffix : {"a", "b"}) {
+    Memtable memtable(std::make_shared<ChunkPool>(kMiB), nullptr);
+    std::string batch;
+    for (int i = 10'000; i < 20'000; ++i) AppendMutation(batch, {"{t}" + std::to_string(i) + suffix, "x"}, SIZE_MAX);
+    memtable.Append(batch);
+    pinned.slices.push_back(memtable.Slice(range));
+  }
+  pinned.Sort();
+  const Result<Found> found = pinned.Find(
+      {.range = range, .limit = 16'384, .keys_only = true, .step = StepSize{64 * kKiB}}, false, Io::kMemoryOnly);
+  ASSERT_TRUE(found);
+  EXPECT_EQ(found->rows.size(), 479U);
+  EXPECT_EQ(found->rows.back().key, "{t}10239a");
+  EXPECT_TRUE(found->rows.back().stops);
 }
 
 TEST(Memtable, AStockGivesEachRecordWithFewOthers) {

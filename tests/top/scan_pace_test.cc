@@ -35,6 +35,15 @@ TEST_F(ScanSlices, AreShortAndLeaveNoTimeUnused) {
   EXPECT_TRUE(pace.open());
 }
 
+TEST_F(ScanSlices, EndALongTurnThoughNothingIsWritten) {
+  size_t pages_in_first_turn = 0;
+  pace.Wait(ScanPace::Line::kNew, [&] { runtime.After({}, [&] { pages_in_first_turn = order.size(); }); });
+  AddPages(1000, ScanPace::Line::kNew, 'n');
+  world.RunFor(10ms);
+  EXPECT_EQ(pages_in_first_turn, 48U);
+  EXPECT_EQ(order.size(), 1000U);
+}
+
 TEST_F(ScanSlices, GoToBegunScansWhileManyNewOnesWait) {
   pace.OnWrites();
   AddPages(100, ScanPace::Line::kNew, 'n');

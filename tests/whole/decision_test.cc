@@ -98,6 +98,32 @@ TEST_F(Decision, OneThatWaitsForALookupSeesWhatCommitsMeanwhile) {
   EXPECT_EQ(Read("{k}a"), Values{"101"});
 }
 
+TEST_F(Decision, APipelineThatWaitsForLookupsIsOvertakenOnceHoweverManyWritesCommit) {
+  constexpr int kDepth = 20;
+  constexpr int kCommits = 10;
+  StallLookups(true);
+  std::vector<decltype(Begin(client, Add("", 1), owner))> increments(kDepth);
+  for (auto& increment : increments) increment = Begin(client, Add("{k}a", 1), owner);
+  world.RunFor(5ms);
+  for (int i = 1; i <= kCommits; ++i) ASSERT_EQ(other.Run(Set("{k}a", std::to_string(100 * i)), owner).error, "");
+  StallLookups(false);
+  world.RunFor(1s);
+  EXPECT_EQ(world.counter("write.lookup_overtaken"), kCommits + kDepth - 1);
+  for (int i = 0; i < kDepth; ++i) EXPECT_EQ(increments[i]->value().number, 100 * kCommits + i + 1);
+}
+
+TEST_F(Decision, SeesTheLastWriteAmongManyUncommittedRecords) {
+  for (const char* key : {"{k}x", "{k}y", "{k}z"}) Put(key, "0");
+  SlowDisks(300ms);
+  std::vector<decltype(Begin(client, Add("", 1), owner))> increments(300);
+  for (size_t i = 0; i < increments.size(); ++i, world.RunFor(5ms))
+    increments[i] = Begin(client, Add(i % 20 == 0 ? "{k}x" : i % 2 == 0 ? "{k}y" : "{k}z", 1), owner);
+  world.RunFor(2s);
+  EXPECT_EQ(increments[280]->value().number, 15);
+  EXPECT_EQ(increments[298]->value().number, 135);
+  EXPECT_EQ(increments[299]->value().number, 150);
+}
+
 TEST_F(Decision, OneThatWaitsForALookupSeesWhatHasNotCommittedYet) {
   SlowLookups();
   SlowDisks(200ms);

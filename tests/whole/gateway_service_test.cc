@@ -155,6 +155,18 @@ TEST_F(GatewayService, AClientThatComesBeforeAnyNodeIsNotClosed) {
   EXPECT_EQ(first.Call({"GET", "k"}), "v");
 }
 
+using GatewayLargeReads = GatewayScript;
+
+TEST_F(GatewayLargeReads, ThatPassTheGuessOfTheirSizeAreTurnedBackUnread) {
+  const std::string value(200 * kKiB, 'x');
+  ASSERT_EQ(app.Call({"SET", "k", value}), "OK");
+  constexpr int kReads = 300;
+  for (int i = 0; i < kReads; ++i) app.Send({"GET", "k"});
+  ASSERT_TRUE(world.RunUntil([this] { return world.counter("gateway.reply_lacked_room") > kReads / 2; }, 10s));
+  EXPECT_EQ(world.counter("resp.read_lacked_room") + world.counter("resp.read_parked"), 0U);
+  for (int i = 0; i < kReads; ++i) ASSERT_EQ(app.Next().substr(0, 80), value.substr(0, 80)) << i;
+}
+
 class GatewayMemory : public GatewayScript {
  protected:
   static constexpr size_t kMemoryBytes = 8 * kMiB;

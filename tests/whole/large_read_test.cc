@@ -102,7 +102,7 @@ TEST_F(LargeReads, WritesThatEachCompareOneUncommittedValueAreSpreadOverTurns) {
   Pipeline(1, 61, [](int i) { return i == 0 ? Command{"SET", Key(0), Value(0)} : CompareAndSet(Key(0)); });
   ASSERT_TRUE(AwaitReplies());
   EXPECT_EQ(replies, (Tally{{"OK", 1}, {"(nil)", 60}}));
-  EXPECT_GT(world.counter("write.turns_ended"), 0U);
+  EXPECT_GT(world.counter("loop.work_put_off"), 0U);
 }
 
 TEST_F(LargeReads, ABackupWhoseDiskHangsAsksAnotherHolder) {

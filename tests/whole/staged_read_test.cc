@@ -191,6 +191,7 @@ class OneEarlyGet : public OneStagedRead, ReadListener {
     offered = value.value_or("");
     return true;
   }
+  bool HasRoomFor(Ticket /*ticket*/, size_t /*bytes*/) override { return true; }
   void OnConfirmed(Ticket) override { released = true; }
 };
 

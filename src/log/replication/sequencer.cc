@@ -11,6 +11,8 @@ namespace tercet {
 using Priority = Outbox::Priority;
 
 constexpr LogIndex kMostIdleMarks = 4;
+// Only large batches and manifests are worth a look at the clock.
+constexpr size_t kLeastTimedBytes = 8 * kKiB;
 
 Sequencer::Sequencer(LogContext& context, LogListener& listener)
     : context_(context),
@@ -156,8 +158,20 @@ void Sequencer::CommitLeased(ShardId shard) {
   const LogProgress::Lead& lead = progress.lead;
   while (lead.oldest != nullptr && lead.oldest->record->index() <= lead.on_two &&
          context_.map.lease.Includes(shard, progress.epoch) && listener_.MayCommit(shard, *lead.oldest->record)) {
+    const Record& record = *lead.oldest->record;
+    if (std::max(record.bytes().size(), record.batch().size()) >= kLeastTimedBytes && share_.spent())
+      return CommitInALaterTurn(shard);
     CommitOldest(progress);
   }
+}
+
+void Sequencer::CommitInALaterTurn(ShardId shard) {
+  ripe_.push_back(shard);
+  if (std::exchange(awaits_turn_, true)) return;
+  context_.runtime.After({}, life_.Bind([this] {
+    awaits_turn_ = false;
+    CommitRipe();
+  }));
 }
 
 void Sequencer::CommitOldest(LogProgress& progress) {

@@ -10,6 +10,7 @@
 #include "log/replication/log_listener.h"
 #include "log/replication/second_marker.h"
 #include "log/wal/record_maker.h"
+#include "runtime/turn_share.h"
 
 namespace tercet {
 
@@ -44,6 +45,7 @@ class Sequencer {
 
  private:
   void CommitLeased(ShardId shard);
+  void CommitInALaterTurn(ShardId shard);
   void CommitOldest(LogProgress& progress);
   void CallSpare(LogProgress& progress);
   void Send(const LogProgress& progress, Outbox::Queue& to, const Record& record, Outbox::Priority priority);
@@ -63,6 +65,9 @@ class Sequencer {
   std::vector<uint64_t> ranks_;
   std::vector<ShardId> ordered_;
   size_t replica_sets_in_use_ = 0;  // When they were last counted.
+  TurnShare share_{context_.runtime};
+  bool awaits_turn_ = false;
+  Lifetime life_;
 };
 
 }  // namespace tercet

@@ -394,7 +394,7 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
     AdvanceWaiting();
     if (accepting() && std::exchange(was_full_, false)) outcomes_.listener().OnAccepting();
     if ((waiting_.empty() && !was_full_) || std::exchange(queue_timer_set_, true)) return;
-    node_.runtime.After(kQueueTick, life_.Bind([this] {
+    node_.runtime.After(context_.share_of_waiting.spent() ? Duration() : kQueueTick, life_.Bind([this] {
       queue_timer_set_ = false;
       turn_ = node_.runtime.Random() >> 1;
       AdvanceQueues();

@@ -62,6 +62,7 @@ class Job {
   bool lacks_time = false;  // See Change.
   bool counts_from_now = false;
   bool blind = false;
+  bool gives_values = false;  // Its reply holds every value that it reads.
   NamedDeadlines deadlines;
   bool asking = false;  // It came behind ASKING.
   Slot slot = 0;
@@ -69,7 +70,7 @@ class Job {
   ScanPace* pace = nullptr;  // Of a scan whose user has a rate.
   Reply reply;
   std::optional<Code> failure;  // If the reply is an error of the backend's.
-  size_t needed_room = 0;       // An update was left undone, since its reply would have been so large.
+  size_t needed_room = 0;       // It was left undone, since its reply would have been so large.
 
  private:
   friend class Pipeline;

@@ -88,7 +88,10 @@ class ProbeJob final : public Job {
 // A lone GET that has to wait, fail or be read again. Others need no job.
 class GetJob final : public Job {
  public:
-  GetJob(Protocol protocol, std::string_view key) : Job(protocol), key_(key.begin(), key.end()) { kind = Kind::kRead; }
+  GetJob(Protocol protocol, std::string_view key) : Job(protocol), key_(key.begin(), key.end()) {
+    kind = Kind::kRead;
+    gives_values = true;
+  }
 
   Query MakeQuery() const override {
     Query query;
@@ -114,6 +117,7 @@ class MgetJob final : public Job {
 
   MgetJob(Protocol protocol, Args keys) : Job(protocol) {
     kind = Kind::kRead;
+    gives_values = true;
     keys_.Reserve(keys.size(), keys.size() * keys.front().size());
     keys_.Append(keys);
   }

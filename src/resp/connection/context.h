@@ -24,6 +24,7 @@
 #include "resp/protocol/bounds.h"
 #include "resp/protocol/parser.h"
 #include "resp/protocol/reply.h"
+#include "runtime/turn_share.h"
 
 namespace tercet::resp {
 
@@ -43,10 +44,11 @@ struct Context {
   Instant started;
   // Takes over a connection that a gateway has opened, and gets its greeting.
   Callback<std::unique_ptr<Stream>, std::string_view> open_link;
-  // Has the session's Step called later in this turn of the loop.
+  // Has the session's Step called later in this turn of the loop, or in a later one if this is long.
   Callback<SessionId> wake;
 
   AdmissionQueue door{runtime, options.request_timeout};
+  TurnShare share_of_input{runtime};
   // The bytes of slot maps on their way to clients. After a failover thousands ask at once, and all their answers would
   // fill the turn of the loop, and then the queues, that the node's heartbeats must pass through.
   Turnstile maps{runtime, 1 * kMiB};

@@ -1,6 +1,7 @@
 #include "resp/connection/link_sender.h"
 
 #include "base/codec.h"
+#include "resp/connection/input_share.h"
 #include "resp/connection/links.h"
 #include "resp/connection/remote_session.h"
 
@@ -87,12 +88,12 @@ size_t Sender::OnInput(const Bytes& input) {
   context_.time_of_input = {};
   size_t consumed = std::min(skip_bytes_, input.size());
   skip_bytes_ -= consumed;
-  const size_t share = context_.door.Share(kBytesPerTurn);
+  InputShare allowed(context_, kBytesPerTurn);
   bool stopped = false;
   while (const std::optional<Frame> frame = PeekFrame(input.view().substr(consumed))) {
     const bool full =
         stream_->queued_bytes() >= kMaxQueuedOutputBytes || context_.request_bytes >= context_.most_request_bytes;
-    stopped = full || consumed >= share;
+    stopped = full || consumed >= allowed.Bytes(consumed);
     if (stopped) {
       stream_->PauseInput(true);
       context_.runtime.After(full ? 1ms : 0ms, life_.Bind([this] { Resume(); }));

@@ -54,6 +54,7 @@ bool Pipeline::TryGet(Slot slot, std::string_view key) {
   if (!lanes_.empty() && lanes_.contains(slot)) return false;
   const PlainReads::Number number =
       reads_.Add(static_cast<uint32_t>(tail_), slot, key, client_.protocol, client_.read_mode);
+  reads_[number].reply_room = reply_room_;
   Push(slot).reply = PlainReply::kRead;
   laned_ = tail_;
   ++jobless_reads_;
@@ -107,7 +108,7 @@ void Pipeline::TakeOddAnswers() {
 void Pipeline::GiveReadsJobs(Slot slot) {
   if (!reads_.AnyInSlot(slot)) return;
   Lane& lane = lanes_[slot];
-  for (const PlainReads::Number number : reads_.InSlot(slot)) {
+  for (const PlainReads::Number number : reads_.TakeSlot(slot)) {
     PlainReads::Read& read = reads_[number];
     const PlainReads::State state = std::exchange(read.state, PlainReads::State::kHasJob);
     auto job = std::make_shared<GetJob>(read.protocol, reads_.KeyOf(read));
@@ -126,6 +127,7 @@ void Pipeline::GiveReadsJobs(Slot slot) {
     --jobless_reads_;
     Uncharge(kPlainReadBytes + read.key_bytes, 0);
     Attach(At(read.sequence), read.sequence, std::move(job));
+    lane.last->reply_room_ = size_t{1} << read.reply_room;
   }
   stirred_.push_back(slot);
   context_.wake(session_);
@@ -275,7 +277,7 @@ Pipeline::Entry& Pipeline::Push(Slot slot) {
 void Pipeline::Attach(Entry& entry, uint32_t sequence, std::shared_ptr<Job> job) {
   job->pipeline_ = this;
   job->sequence_ = sequence;
-  job->reply_room_ = reply_room_;
+  job->reply_room_ = size_t{1} << reply_room_;
   job->charged_request_bytes_ = job->request_bytes();
   Charge(job->charged_request_bytes_, 0);
   ++jobs_;

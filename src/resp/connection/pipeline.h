@@ -64,8 +64,8 @@ class Pipeline {
   // If not, those that wait for their user's rate fail, and cost the user nothing.
   void set_scans_wanted(bool wanted) { scans_wanted_ = wanted; }
 
-  // An update that is added from now on is left undone, if its reply would pass this size.
-  void set_reply_room(size_t bytes) { reply_room_ = bytes; }
+  // An update or a read that is added from now on is left undone, if its reply would pass two to this power.
+  void set_reply_room(uint8_t room) { reply_room_ = room; }
 
   // Whether the writes that are submitted from now on may wait for kFarBeat.
   void set_at_far_beat(bool may_wait) { pace_ = may_wait ? kAtFarBeat : 0; }
@@ -97,6 +97,9 @@ class Pipeline {
 
   void PrefetchRead(Ticket ticket) const { reads_.Prefetch(static_cast<PlainReads::Number>(ticket)); }
   bool OnFoundEarly(Ticket ticket, std::optional<std::string_view> value, LogIndex position);
+  bool GatewayHasRoom(Ticket ticket, size_t bytes) {
+    return bytes < kSmallBytes || bytes >> reads_[static_cast<PlainReads::Number>(ticket)].reply_room == 0;
+  }
   void OnConfirmed(Ticket ticket);
   void OnRead(Ticket ticket, const Result<Answer>& answer, size_t row);
   void OnWritten(Ticket ticket, const Error* error);
@@ -186,6 +189,8 @@ class Pipeline {
   void EndRead(Job& job);
   // For a reply that is ahead of its turn.
   bool HasRoomFor(size_t bytes) const;
+  // Ends a read that its gateway has too little room for, and will send again.
+  void AskForRoom(Job& job, size_t bytes);
   void Park(Job& job, size_t needed_bytes);
   // With no client that awaits them, they end unread.
   void RestartParked(bool awaited);
@@ -228,7 +233,7 @@ class Pipeline {
   bool barrier_ = false;  // The last command is one.
   std::unique_ptr<ScanOutages> scan_outages_;
 
-  size_t reply_room_ = SIZE_MAX;
+  uint8_t reply_room_ = 63;
   size_t jobs_ = 0;
   size_t request_bytes_ = 0;
   size_t reply_bytes_ = 0;

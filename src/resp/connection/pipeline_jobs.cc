@@ -61,6 +61,15 @@ void Pipeline::RestartParked(bool awaited) {
   }
 }
 
+void Pipeline::AskForRoom(Job& job, size_t bytes) {
+  context_.runtime.Count("resp.read_asked_for_room");
+  job.reply.Clear();
+  job.needed_room = bytes;
+  job.position_.reset();
+  ChargeReply(job);
+  EndRead(job);
+}
+
 void Pipeline::Park(Job& job, size_t needed_bytes) {
   job.reply.Clear();
   job.state_ = Job::State::kParked;
@@ -106,6 +115,7 @@ void Pipeline::StartRead(Job& job, bool leads) {
   job.state_ = Job::State::kRunning;
   job.leads_ = leads;
   job.failure.reset();
+  job.needed_room = 0;
   if (scan_outages_) scan_outages_->OnStarted(context_.runtime.Now());
   job.reply.Clear();
   ChargeReply(job);
@@ -118,8 +128,10 @@ void Pipeline::StartRead(Job& job, bool leads) {
       job.kind == Job::Kind::kRead ? ShardOf(job.slot, context_.topology.shard_count()) : job.shard();
   Query query = job.MakeQuery();
   if (shard) {
-    if (job.kind == Job::Kind::kRead && job.room_ == 0)
+    if (job.kind == Job::Kind::kRead && job.room_ == 0) {
       job.room_ = query.range ? kFirstRangeRoom : FirstRoom(query.keys.size());
+      if (job.gives_values) job.room_ = std::min(job.room_, std::max(job.reply_room_, kSmallBytes));
+    }
     query.room = job.room_;
   }
   if (job.pace != nullptr) {
@@ -194,6 +206,10 @@ void Pipeline::OnAnswer(Job& job, const Result<Answer>& answer) {
   PrefetchLine(&At(job.sequence_));
   reserved_bytes_ -= std::exchange(job.reserved_bytes_, 0);
   if (RefusesForRights(job)) return EndRead(job);
+  if (const uint64_t bytes = answer && job.gives_values ? ValueBytes(answer->rows) : 0;
+      bytes >= std::max(job.reply_room_, kSmallBytes) && bytes < kMaxValueBytes) {
+    return AskForRoom(job, bytes + answer->rows.size() * kFraming);
+  }
   if (const uint64_t room = answer ? NextRoom(job.room_, answer->rows) : 0; room != 0) {
     context_.runtime.Count("resp.read_lacked_room");
     job.room_ = room;
@@ -222,6 +238,7 @@ void Pipeline::OnAnswer(Job& job, const Result<Answer>& answer) {
   }
 
   const size_t size = job.reply.size();
+  if (job.kind == Job::Kind::kRead && !job.failure && size >= job.reply_room_) return AskForRoom(job, size);
   if (job.sequence_ != static_cast<uint32_t>(head_) &&
       (!HasRoomFor(size) || context_.runtime.Chaos("resp.park_read"))) {
     context_.runtime.Count("resp.read_parked");

@@ -11,6 +11,7 @@ namespace {
 constexpr size_t kSmallestRing = 2;
 constexpr uint32_t kKeptTextBytes = 512;  // By a connection with no read in flight.
 constexpr uint32_t kRepliesAhead = 4;
+constexpr wchar_t kHasJob = -1;
 
 static_assert(kMaxKeyBytes <= UINT16_MAX && kSmallBytes + kFraming <= UINT16_MAX);
 
@@ -66,10 +67,12 @@ void PlainReads::PopFront() {
   text_capacity_ = 0;
 }
 
-std::vector<PlainReads::Number> PlainReads::InSlot(Slot slot) {
+std::vector<PlainReads::Number> PlainReads::TakeSlot(Slot slot) {
   std::vector<Number> numbers;
-  for (Number number = FirstWithoutJob(slot); number != tail_; number = Find(slot, number + 1))
+  for (Number number = Find(slot, head_); number != tail_; number = Find(slot, number + 1)) {
     numbers.push_back(number);
+    slots_[number & mask_] = kHasJob;
+  }
   return numbers;
 }
 
@@ -91,19 +94,13 @@ PlainReads::Number PlainReads::Find(Slot slot, Number number) const {
   return tail_;
 }
 
-PlainReads::Number PlainReads::FirstWithoutJob(Slot slot) {
-  Number number = Find(slot, head_);
-  while (number != tail_ && (*this)[number].state == State::kHasJob) number = Find(slot, number + 1);
-  return number;
-}
-
 void PlainReads::Grow() {
   const std::vector<Read> old = std::exchange(ring_, std::vector<Read>(std::max(kSmallestRing, 2 * ring_.size())));
   mask_ = ring_.size() - 1;
   slots_.resize(ring_.size());
   for (Number number = head_; number != tail_; ++number) {
     (*this)[number] = old[number & (old.size() - 1)];
-    slots_[number & mask_] = (*this)[number].slot;
+    slots_[number & mask_] = (*this)[number].state == State::kHasJob ? kHasJob : (*this)[number].slot;
   }
 }
 

@@ -31,6 +31,7 @@ class PlainReads {
     Protocol protocol = Protocol::kResp2;
     bool from_backup = false;
     bool local = false;
+    uint8_t reply_room = 0;  // As its pipeline had it.
   };
 
   bool empty() const { return head_ == tail_; }
@@ -51,9 +52,9 @@ class PlainReads {
   void SetReply(Read& read, std::optional<std::string_view> value, LogIndex position);
   // The slot's next read may then be no older than this one.
   void PopFront();
-  // The slot's reads that have no job, in order. They follow all that have one.
-  std::vector<Number> InSlot(Slot slot);
-  bool AnyInSlot(Slot slot) { return !empty() && FirstWithoutJob(slot) != tail_; }
+  // The slot's reads that have no job, in order. The caller must give each one. They follow all that have one.
+  std::vector<Number> TakeSlot(Slot slot);
+  bool AnyInSlot(Slot slot) const { return !empty() && Find(slot, head_) != tail_; }
   void Shrink();
 
   // Views last until a read is added, answered or popped.
@@ -63,9 +64,8 @@ class PlainReads {
   ReadMode ModeOf(const Read& read) const;
 
  private:
-  // The slot's first read from `number` on. Both return `tail_` for none.
+  // The slot's first read from `number` on that has no job, or else `tail_`.
   Number Find(Slot slot, Number number) const;
-  Number FirstWithoutJob(Slot slot);
   void Grow();
 
   const char* TextAt(uint32_t offset) const { return text_.get() + (offset - text_start_); }
@@ -78,7 +78,7 @@ class PlainReads {
   Number head_ = 0;
   Number tail_ = 0;
   // The ring's slots again, as the type that the C library searches with vectors. That takes less time than the cache
-  // misses of any index would.
+  // misses of any index would. A read that has a job is in no slot here.
   std::vector<wchar_t> slots_;
 
   // Offsets count from the first byte ever written, and wrap. Nothing before the first read's key is in use.

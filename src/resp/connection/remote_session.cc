@@ -9,6 +9,7 @@ namespace {
 
 // Sequence numbers allow no more.
 constexpr size_t kMostWaiting = UINT16_MAX;
+constexpr size_t kMostStartsInAStep = 64;  // Then the other clients have their steps.
 constexpr size_t kWaitingOverhead = 64;
 constexpr size_t kLeastWordBytes = 6;
 constexpr Duration kWaitForFate = 1ms;
@@ -162,7 +163,7 @@ void RemoteSession::Start(const Header& header, const std::optional<std::string_
   client_.protocol = (header.flags & kResp3) != 0 ? Protocol::kResp3 : Protocol::kResp2;
   SetReadMode(header, client_.read_mode);
   if (writes) pipeline_.set_at_far_beat((header.flags & kUnhurried) != 0);
-  pipeline_.set_reply_room(size_t{1} << header.room);
+  pipeline_.set_reply_room(header.room);
   pipeline_.set_write_id({sender_.name(), header.number});
 
   std::string_view text = body ? std::string_view(body->data(), body->size()) : "";
@@ -245,7 +246,9 @@ void RemoteSession::Step() {
   dispatcher_.meter().OnReplies(pipeline_.replies_given());
   orphaned_ &= !pipeline_.empty();
   context_.time_of_input = {};
-  for (; !backlog_.empty() && CanStart(backlog_.front().header, backlog_.front().view()); DropFirstWaiting()) {
+  for (size_t started = 0; !backlog_.empty(); DropFirstWaiting()) {
+    if (started++ == kMostStartsInAStep) return context_.wake(id_);
+    if (!CanStart(backlog_.front().header, backlog_.front().view())) break;
     Start(backlog_.front().header, backlog_.front().view());
   }
   if (backlog_.empty()) waits_for_fate_ = 0;

@@ -1,6 +1,7 @@
 #include "resp/connection/server.h"
 
 #include <algorithm>
+#include <deque>
 #include <utility>
 #include <vector>
 
@@ -114,6 +115,8 @@ class RespServer::Impl final : public WriteListener, ReadListener {
     Wake(ConnectionOf(ticket));
   }
 
+  bool HasRoomFor(Ticket ticket, size_t bytes) override { return PipelineOf(ticket).GatewayHasRoom(ticket, bytes); }
+
   void OnRead(std::span<const Ticket> tickets, const Result<Answer>& answer) override {
     for (size_t i = 0; answer && i < tickets.size(); ++i) {
       const Bytes& value = answer->rows[i].value;
@@ -156,12 +159,15 @@ class RespServer::Impl final : public WriteListener, ReadListener {
   void Wake(SessionId id) {
     if (std::exchange(seats_[id].woken, true)) return;
     woken_.push_back(id);
-    stepper_.Request();
+    if (!put_off_) stepper_.Request();
   }
 
+  // Those that the turn has no time for stay first in line.
   void StepWoken() {
-    stepping_.swap(woken_);
-    for (const SessionId id : stepping_) {
+    for (size_t left = woken_.size(); left > 0 && !put_off_; --left) {
+      if (share_.spent()) return PutOffSteps();
+      const SessionId id = woken_.front();
+      woken_.pop_front();
       Seat& seat = seats_[id];
       seat.woken = false;
       if (!seat.occupant) continue;
@@ -170,7 +176,14 @@ class RespServer::Impl final : public WriteListener, ReadListener {
       seat.occupant.reset();
       free_.push_back(id);
     }
-    stepping_.clear();
+  }
+
+  void PutOffSteps() {
+    put_off_ = true;
+    context_.runtime.After({}, life_.Bind([this] {
+      put_off_ = false;
+      stepper_.Request();
+    }));
   }
 
   void Tick() {
@@ -190,10 +203,12 @@ class RespServer::Impl final : public WriteListener, ReadListener {
   ReceiptWriter receipts_;
   std::vector<Seat> seats_;  // By SessionId.
   std::vector<SessionId> free_;
-  std::vector<SessionId> woken_;
-  std::vector<SessionId> stepping_;
+  std::deque<SessionId> woken_;
+  TurnShare share_{context_.runtime};
+  bool put_off_ = false;
   Deferred stepper_;
   Ticker ticker_;
+  Lifetime life_;
 };
 
 RespServer::RespServer(Runtime& runtime, const ClusterMap& map, Backend& backend, const Options& options)

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "resp/connection/input_share.h"
 #include "resp/connection/node_host.h"
 #include "resp/link/messages.h"
 
@@ -63,9 +64,10 @@ size_t Session::Consume(std::string_view input) {
   input_.Clear();
   context_.time_of_input = {};
   const size_t overdue = queue_.Overdue(input.size(), {!pipeline_.empty(), dispatcher_.only_loads()});
-  const size_t share = context_.door.Share(kBytesPerTurn);
+  InputShare allowed(context_, kBytesPerTurn);
   size_t consumed = 0;
   while (consumed < input.size() && !closing()) {
+    const size_t share = allowed.Bytes(consumed);
     if (consumed >= std::clamp(overdue, share, share * AdmissionQueue::kRefusalsPerCommand)) Yield();
     // The share is served even if it is overdue. Otherwise a node that refused slowly would serve nothing.
     const bool refuses =

@@ -43,7 +43,8 @@ Error FailedAttempt(const Error& cause) {
 
 ReadMemory::ReadMemory(Runtime& runtime)
     : large(runtime, runtime.Fitted(kLargeReadBytes),
-            {Code::kOverloaded, "too many large reads are under way on this node"}, runtime.Fitted(kSpareReadBytes)) {}
+            {Code::kOverloaded, "too many large reads are under way on this node"}, runtime.Fitted(kSpareReadBytes)),
+      fetches(runtime) {}
 
 ReadQueue::ReadQueue(Runtime& runtime, const ClusterClock& clock, Host& host, ReadMemory& memory)
     : runtime_(runtime), clock_(clock), host_(host), memory_(memory), ask_(runtime, [this] {
@@ -120,7 +121,7 @@ void ReadQueue::Step(Entries::iterator read) {
   if (entry.fetching || entry.early) return;
   const bool large = IsLarge(entry.query);
   if (!confirmed && (large || !entry.may_be_early || memory_.full())) return;
-  if (!large && !entry.query.range) return Fetch(read, {});
+  if (!large && !entry.query.range) return FetchInTurn(read, {});
   entry.reserving = true;
   auto reserved = epoch_.Bind(
       [this, number = read->first](Result<ByteBudget::Grant> grant) { OnReserved(number, std::move(grant)); });
@@ -136,7 +137,19 @@ void ReadQueue::OnReserved(uint64_t number, Result<ByteBudget::Grant> grant) {
   const auto read = reads_.find(number);
   if (read == reads_.end()) return;
   read->second.reserving = false;
-  grant ? Fetch(read, std::move(*grant)) : Finish(read, Fail(host_.Excuse(std::move(grant.error()))));
+  grant ? FetchInTurn(read, std::move(*grant)) : Finish(read, Fail(host_.Excuse(std::move(grant.error()))));
+}
+
+// One confirmation may free the reads of many turns.
+void ReadQueue::FetchInTurn(Entries::iterator read, ByteBudget::Grant grant) {
+  if (memory_.fetches.open()) return Fetch(read, std::move(grant));
+  read->second.reserving = true;
+  memory_.fetches.Wait(epoch_.Bind([this, number = read->first, grant = std::move(grant)]() mutable {
+    const auto waited = reads_.find(number);
+    if (waited == reads_.end()) return;
+    waited->second.reserving = false;
+    runtime_.Now() > waited->second.deadline ? Step(waited) : Fetch(waited, std::move(grant));
+  }));
 }
 
 // The grant lasts as long as the attempt, which may be longer than the read.

@@ -5,6 +5,7 @@
 
 #include "api/backend.h"
 #include "runtime/byte_budget.h"
+#include "runtime/turn_share.h"
 
 namespace tercet {
 
@@ -18,6 +19,7 @@ struct ReadMemory {
   bool full() const { return early_bytes >= 8 * kMiB; }
 
   ByteBudget large;          // For the answers of large reads, from before they are read.
+  TurnLine fetches;          // Of the reads in all queues.
   uint64_t early_bytes = 0;  // Of the answers that wait for a confirmation.
 };
 
@@ -104,7 +106,7 @@ class ReadQueue {
   struct Entry : Read {
     AnswerCallback done;
     bool needs_confirmation = false;
-    bool reserving = false;
+    bool reserving = false;  // Memory, or a turn.
     bool fetching = false;
     bool may_be_early = true;
     std::optional<Answer> early;  // It came before the confirmation.
@@ -121,6 +123,7 @@ class ReadQueue {
   void Uncharge(Entry& entry) { memory_.early_bytes -= std::exchange(entry.early_bytes, 0); }
   void Step(Entries::iterator read);
   void OnReserved(uint64_t number, Result<ByteBudget::Grant> grant);
+  void FetchInTurn(Entries::iterator read, ByteBudget::Grant grant);
   void Fetch(Entries::iterator read, ByteBudget::Grant grant);
   void OnFetched(uint64_t number, Result<Answer> answer);
   void Deliver(Entries::iterator read, Result<Answer> answer);

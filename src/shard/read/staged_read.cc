@@ -10,7 +10,8 @@ namespace tercet {
 namespace {
 
 constexpr uint64_t kMostExpandedBytes = 64 * kKiB;  // A larger value may want a worker.
-constexpr size_t kMostKeptKeyBytes = 4 * kKiB;      // By a record that is not in use.
+constexpr uint64_t kLeastAskedAboutBytes = 16 * kKiB;
+constexpr size_t kMostKeptKeyBytes = 4 * kKiB;  // By a record that is not in use.
 
 }  // namespace
 
@@ -171,7 +172,8 @@ bool StagedRead::TakeState(size_t index, std::string_view text, Values& values) 
   if (!state) return false;
   state->AgeTo(time());
   const uint64_t bytes = wants_values() ? state->size : 0;
-  const bool fits = bytes <= std::min<uint64_t>(ask.room, values.room);
+  const bool fits = bytes <= std::min<uint64_t>(ask.room, values.room) &&
+                    (!is_get_ || bytes < kLeastAskedAboutBytes || stage_.listener_->HasRoomFor(ticket_, bytes));
   if (!fits && !is_get_) return false;
   if (fits) {
     ask.room -= bytes;

@@ -7,7 +7,8 @@
 namespace tercet {
 namespace {
 
-constexpr size_t kLeastPackedBytes = 256;  // Setting LZ4 up costs more than less could save.
+constexpr size_t kLeastPackedBytes = 256;   // Setting LZ4 up costs more than less could save.
+constexpr size_t kMostSearchedBatches = 8;  // More are indexed.
 constexpr Duration kAskAgain = 5ms;
 constexpr Duration kOverdueAfter = 200ms;
 
@@ -82,16 +83,35 @@ void Batches::Flush() {
   context_.group_commit.OnAppended();
 }
 
-std::optional<Batches::Uncommitted> Batches::Find(std::string_view key, uint64_t hash) {
+std::optional<std::string_view> Batches::Find(std::string_view key, uint32_t hash) {
   if (Batch* open = context_.open.Find(shard_)) {
-    if (const auto entry = open->index.Find(open->open_entries(), key, hash))
-      return Uncommitted{entry->state, in_log_.empty()};
+    if (const auto entry = open->index.Find(open->open_entries(), key, hash)) return entry->state;
   }
-  for (size_t i = flushed_ - settled_; i-- > 0;) {
+  for (size_t i = ReachOf(hash); i-- > 0;) {
     Batch& batch = *in_log_[i];
-    if (const auto entry = batch.index.Find(batch.logged.entries, key, hash)) return Uncommitted{entry->state, i == 0};
+    if (const auto entry = batch.index.Find(batch.logged.entries, key, hash)) return entry->state;
   }
   return std::nullopt;
+}
+
+size_t Batches::ReachOf(uint32_t hash) {
+  if (flushed_ - settled_ <= kMostSearchedBatches) return flushed_ - settled_;
+  for (indexed_ = std::max(indexed_, settled_); indexed_ < flushed_; ++indexed_) {
+    for (const Place& place : PlacesOf(indexed_ - settled_)) newest_with_[place.hash] = indexed_ + 1;
+  }
+  const auto newest = newest_with_.find(hash);
+  return newest != newest_with_.end() ? newest->second - settled_ : 0;
+}
+
+void Batches::Unindex(const Batch& batch) {
+  if (settled_ == indexed_) {
+    newest_with_ = decltype(newest_with_)();
+    return;
+  }
+  for (const Place& place : batch.index.places()) {
+    const auto newest = newest_with_.find(place.hash);
+    if (newest != newest_with_.end() && newest->second == settled_) newest_with_.erase(newest);
+  }
 }
 
 // A connection's commands take effect in order within a slot, so the slot's other keys wait too.
@@ -118,7 +138,7 @@ void Batches::Doubt(const Batch& batch, uint64_t number) {
 
 void Batches::Settle(const Batch& batch) {
   TERCET_CHECK(settled_ < flushed_ && batch.logged.charged_bytes() <= logged_bytes_);
-  ++settled_;
+  if (++settled_ <= indexed_) Unindex(batch);
   logged_bytes_ -= batch.logged.charged_bytes();
   context_.budget.Settle(batch.logged.charged_bytes());
   context_.group_commit.OnSettled();

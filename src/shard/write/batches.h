@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <set>
 #include <string>
 #include <vector>
@@ -37,15 +38,12 @@ class Batches {
   // Appends the open batch to the log.
   void Flush();
 
-  struct Uncommitted {
-    std::string_view state;
-    bool commits_next = false;  // It is in the oldest batch.
-  };
-  // The key's last write that has not committed. `hash` is Hash(key).
-  std::optional<Uncommitted> Find(std::string_view key, uint64_t hash);
+  // The state of the key's last write that has not committed. `hash` is the low half of Hash(key).
+  std::optional<std::string_view> Find(std::string_view key, uint32_t hash);
   // The batches that are in the log and have not committed, from the oldest on.
   size_t logged() const { return in_log_.size(); }
   std::string_view EntriesOf(size_t batch) const { return in_log_[batch]->logged.entries; }
+  std::span<const Place> PlacesOf(size_t batch) const { return in_log_[batch]->index.places(); }
 
   void OnCommitted(const Record& record);
   // The epoch has ended here. Those who wait for a commit get kUnavailable.
@@ -77,6 +75,9 @@ class Batches {
  private:
   // Null if a flush would append nothing.
   Batch* Unflushed() const;
+  // How many batches, from the oldest in the log, a search for the hash must cover.
+  size_t ReachOf(uint32_t hash);
+  void Unindex(const Batch& batch);
   void Settle(const Batch& batch);
   void Doubt(const Batch& batch, uint64_t number);
   // Requires: it has committed.
@@ -96,6 +97,7 @@ class Batches {
   uint64_t flushed_ = 0;
   uint64_t settled_ = 0;
   boost::container::small_vector<std::shared_ptr<Batch>, 2> in_log_;
+  uint64_t indexed_ = 0;       // The batches up to this one are settled, or in `newest_with_`.
   uint64_t logged_bytes_ = 0;  // Of `in_log_`.
   uint64_t writes_ = 0;
   uint64_t write_bytes_ = 0;
@@ -103,6 +105,8 @@ class Batches {
   // A record does not usually touch these.
   ShardLog& log_;
   ShardTime stamped_;
+  // The last batch that has a key with each hash. It is filled only by searches among many batches.
+  boost::unordered_flat_map<uint32_t, uint64_t> newest_with_;
   uint64_t given_up_ = 0;
   std::set<Slot> doubted_slots_;  // Since in_doubt() last became true.
   uint64_t overdue_ = 0;

@@ -58,15 +58,6 @@ std::optional<Error> Budget::RefusalOfSize(uint64_t key_bytes, bool members_spen
                "a disk of this shard's log is too full for so large a deletion; delete fewer keys at once"};
 }
 
-void Budget::Handle(uint64_t value_bytes) {
-  turn_bytes_ += value_bytes;
-  // The count starts again only after a turn that it has ended, so small values cost no timer.
-  if (turn_is_long() && turn_bytes_ - value_bytes < kMostTurnBytes) {
-    node_.runtime.Count("write.turns_ended");
-    node_.runtime.After({}, life_.Bind([this] { turn_bytes_ = 0; }));
-  }
-}
-
 void Budget::SetDebt(const Debt& debt) {
   debt_bytes_ = debt.bytes;
   admission_.Update(node_.runtime.Now(), debt.bytes, debt.log_bytes);

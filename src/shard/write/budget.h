@@ -43,11 +43,6 @@ class Budget {
   // They have committed, or their epoch has ended.
   void Settle(uint64_t bytes) { uncommitted_bytes_ -= bytes; }
 
-  // Counts the values that deciding writes has copied or compared. Once the turn of the loop is long, writes wait for a
-  // later one, so that heartbeats don't.
-  void Handle(uint64_t value_bytes);
-  bool turn_is_long() const { return turn_bytes_ >= kMostTurnBytes; }
-
   // For a write that is not admitted: why it must be refused, or nothing if it may wait on.
   std::optional<Error> Refusal(std::optional<Instant> deadline, bool only_deletes, bool members_spent);
 
@@ -79,7 +74,6 @@ class Budget {
  private:
   static constexpr uint64_t kMostWaitingBytes = 64 * kMiB;
   static constexpr uint64_t kMostUncommittedBytes = 24 * kMiB;
-  static constexpr uint64_t kMostTurnBytes = 16 * kMiB;
 
   const NodeContext& node_;
   const uint64_t most_waiting_bytes_ = node_.runtime.Fitted(kMostWaitingBytes);
@@ -88,7 +82,6 @@ class Budget {
   DebtRoom room_{node_};
   uint64_t waiting_bytes_ = 0;
   uint64_t uncommitted_bytes_ = 0;
-  uint64_t turn_bytes_ = 0;
   uint64_t debt_bytes_ = 0;
   uint64_t inherited_bytes_ = 0;  // As far as they lie past the limit.
   int64_t deletes_room_ = 1;
@@ -98,7 +91,6 @@ class Budget {
   Instant met_at_;
   Instant throttled_until_;
   WaitLimit wait_limit_{node_.settings.request_timeout};
-  Lifetime life_;
 };
 
 }  // namespace tercet

@@ -9,22 +9,23 @@
 #include "api/backend.h"
 #include "base/hash.h"
 #include "shard/write/range_rows.h"
+#include "shard/write/sought_keys.h"
 #include "shard/write/step_back_check.h"
 #include "time/clock_check.h"
 #include "top/top.h"
 
 namespace tercet {
 
-// The committed rows of a write's keys, for when memory does not have them. Commits that follow the question bring
-// them up to date, so they stay the rows at the commit position for as long as the epoch lasts.
+// The committed rows of a write's keys, for when memory does not have them. A commit that follows the question brings
+// a row up to date or drops it, so those that are set are the rows at the commit position while the epoch lasts.
 struct Lookup {
-  std::vector<std::optional<Row>> rows;  // One for each key.
-  bool answered = false;                 // With an error, or else every row is set.
+  std::vector<std::optional<Row>> rows;     // One for each key.
+  std::vector<SoughtKeys::Listing> sought;  // Likewise. Empty for a row that was dropped.
+  bool answered = false;                    // With an error, or else every row is set or dropped.
   std::optional<Error> error;
-  std::unique_ptr<RangeRows> range;      // In place of `rows`, for a write that reads one.
-  std::shared_ptr<bool> turn;            // See WriteContext::long_lookups.
-  std::shared_ptr<bool> range_turn;      // See WriteQueue::range_turn_.
-  struct PendingWrite* write = nullptr;  // Which holds it.
+  std::unique_ptr<RangeRows> range;  // In place of `rows`, for a write that reads one.
+  std::shared_ptr<bool> turn;        // See WriteContext::long_lookups.
+  std::shared_ptr<bool> range_turn;  // See WriteQueue::range_turn_.
 };
 
 // A write that has just arrived. With neither `if_newer` nor `change` it is blind.

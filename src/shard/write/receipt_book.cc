@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "base/check.h"
 #include "base/raw.h"
 
 namespace tercet {
@@ -16,8 +17,8 @@ constexpr size_t kSmallBookBytes = kMostNodeBytes / kSlotCount;
 }  // namespace
 
 template <class Visit>
-void ReceiptBook::ForEachPage(size_t offset, const Visit& visit) const {
-  while (offset < pages_.size()) {
+void ReceiptBook::ForEachPage(const Visit& visit) const {
+  for (size_t offset = 0; offset < pages_.size();) {
     const auto page = LoadRaw<Page>(&pages_[offset]);
     offset += sizeof(Page) + page.size;
     visit(page, std::string_view(&pages_[offset - page.size], page.size));
@@ -36,27 +37,45 @@ void ReceiptBook::Add(LogIndex index, Moment logged, std::string_view runs) {
   node_bytes_ += sizeof(Page) + runs.size();
 }
 
-std::optional<std::string_view> ReceiptBook::Find(WriteId id) {
+bool ReceiptBook::PrepareToFind(TurnShare& share) {
   if (!index_) index_ = std::make_unique<Index>();
-  ForEachPage(std::exchange(index_->end, pages_.size()), [this](const Page&, std::string_view runs) {
+  Index& index = *index_;
+  index.used = true;
+  while (index.end < pages_.size()) {
+    if (share.spent()) return false;
+    std::string_view runs(&pages_[index.end + sizeof(Page)], LoadRaw<Page>(&pages_[index.end]).size);
+    index.end += sizeof(Page) + runs.size();
+    index.bytes += sizeof(Page) + runs.size();
     while (std::optional<ReceiptRun> run = ReceiptRun::Take(runs)) {
-      uint64_t lowest = run->highest;
-      while (const auto receipt = run->TakeReceipt()) lowest = std::min(lowest, receipt->number);
-      const auto offset = static_cast<size_t>(run->whole.data() - pages_.data());
-      index_->by_sender[run->sender].push_back({lowest, run->highest, offset});
-    }
-  });
-  const auto runs = index_->by_sender.find(id.sender);
-  if (runs == index_->by_sender.end()) return std::nullopt;
-  for (const IndexedRun& indexed : runs->second) {
-    if (id.number < indexed.lowest || id.number > indexed.highest) continue;
-    std::string_view bytes = std::string_view(pages_).substr(indexed.offset);
-    ReceiptRun run = ReceiptRun::Take(bytes).value_or(ReceiptRun());
-    while (const auto receipt = run.TakeReceipt()) {
-      if (receipt->number == id.number) return receipt->reply;
+      const char* const first = run->receipts.data();
+      Index::Spot spot{static_cast<uint32_t>(index.runs.size())};
+      index.runs.push_back(run->whole.data() - pages_.data());
+      while (const auto receipt = run->TakeReceipt()) {
+        index.spots[{run->sender, receipt->number}] = spot;
+        spot.offset = static_cast<uint32_t>(run->receipts.data() - first);
+      }
     }
   }
-  return std::nullopt;
+  return true;
+}
+
+std::optional<std::string_view> ReceiptBook::Find(WriteId id) const {
+  TERCET_CHECK(index_ && index_->end == pages_.size());
+  const auto spot = index_->spots.find({id.sender, id.number});
+  if (spot == index_->spots.end() || index_->runs[spot->second.run] == Index::kDropped) return std::nullopt;
+  std::string_view bytes = std::string_view(pages_).substr(index_->runs[spot->second.run]);
+  ReceiptRun run = ReceiptRun::Take(bytes).value();
+  run.receipts.remove_prefix(spot->second.offset);
+  return run.TakeReceipt().value().reply;
+}
+
+void ReceiptBook::Index::Follow(std::span<const Move> moves) {
+  for (size_t& offset : runs) {
+    if (offset == kDropped) continue;
+    const bool kept = !moves.empty() && moves.front().from == offset;
+    offset = kept ? moves.front().to : kDropped;
+    if (kept) moves = moves.subspan(1);
+  }
 }
 
 bool ReceiptBook::Tick(const Senders& senders, const Runtime& runtime, Instant now) {
@@ -69,12 +88,20 @@ bool ReceiptBook::Tick(const Senders& senders, const Runtime& runtime, Instant n
   // What is settled goes first, so that it does not push out what is not.
   uint64_t node_bytes = crowded ? node_bytes_ - pages_.size() + BytesUpTo(senders, UINT64_MAX) : 0;
 
+  if (index_ && !std::exchange(index_->used, false)) index_.reset();
+  std::vector<Move> moves;
+  size_t indexed_end = 0;
+
   bool forgot = false;
   size_t end = 0;
-  ForEachPage(0, [&](Page page, std::string_view runs) {
+  ForEachPage([&](Page page, std::string_view runs) {
+    const bool indexed = index_ && runs.data() <= pages_.data() + index_->end;
+    const size_t earlier_moves = moves.size();
     page.size = 0;
     ForEachUnsettled(senders, runs, [&](std::string_view run) {
-      std::memmove(&pages_[end + sizeof(Page) + page.size], run.data(), run.size());
+      const size_t to = end + sizeof(Page) + page.size;
+      if (indexed) moves.push_back({static_cast<size_t>(run.data() - pages_.data()), to});
+      std::memmove(&pages_[to], run.data(), run.size());
       page.size += run.size();
     });
     if (page.size == 0) return;
@@ -82,12 +109,18 @@ bool ReceiptBook::Tick(const Senders& senders, const Runtime& runtime, Instant n
     if (now - page.seen >= kReceiptsKeptFor || node_bytes > most_bytes) {
       node_bytes -= std::min<uint64_t>(node_bytes, page.size);
       forgot = true;
+      moves.resize(earlier_moves);
       return ForgetUpTo({page.epoch, page.time});
     }
     std::memcpy(&pages_[end], &page, sizeof(Page));
     end += sizeof(Page) + page.size;
+    if (indexed) indexed_end = end;
   });
   Truncate(end);
+  if (index_) {
+    index_->Follow(moves);
+    index_->end = indexed_end;
+  }
   sifted_at_ = now;
   return forgot;
 }
@@ -98,7 +131,8 @@ void ReceiptBook::Truncate(size_t size) {
   const size_t wanted = size == 0 ? 0 : std::max(size, std::min(pages_.size(), kSmallBookBytes));
   pages_.resize(sifted_bytes_ = size);
   if (pages_.capacity() > 8 * wanted) pages_.shrink_to_fit();
-  index_.reset();
+  // Most of what it holds is of runs that are gone.
+  if (index_ && size <= index_->bytes / 4) index_.reset();
 }
 
 void ReceiptBook::Clear() {
@@ -108,7 +142,7 @@ void ReceiptBook::Clear() {
 
 size_t ReceiptBook::BytesUpTo(const Senders& senders, LogIndex covered) const {
   size_t bytes = 0;
-  ForEachPage(0, [&](const Page& page, std::string_view runs) {
+  ForEachPage([&](const Page& page, std::string_view runs) {
     if (page.index <= covered) ForEachUnsettled(senders, runs, [&bytes](std::string_view run) { bytes += run.size(); });
   });
   return bytes;
@@ -116,7 +150,7 @@ size_t ReceiptBook::BytesUpTo(const Senders& senders, LogIndex covered) const {
 
 CarriedReceipts ReceiptBook::Carry(const Senders& senders, LogIndex covered, size_t room) const {
   CarriedReceipts carried{forgotten_};
-  ForEachPage(0, [&](const Page& page, std::string_view runs) {
+  ForEachPage([&](const Page& page, std::string_view runs) {
     if (page.index > covered) return;
     ForEachUnsettled(senders, runs, [&](std::string_view run) {
       const bool fits = carried.runs.size() + run.size() <= room;

@@ -2,12 +2,13 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "api/receipts.h"
 #include "base/prefetch.h"
-#include "runtime/runtime.h"
+#include "runtime/turn_share.h"
 
 namespace tercet {
 
@@ -22,7 +23,7 @@ struct CarriedReceipts {
 };
 
 // The receipts of one shard that a gateway may still ask for. They are kept as their records had them, and are indexed
-// only once somebody asks.
+// only while somebody asks.
 class ReceiptBook {
  public:
   // Its size counts in `node_bytes`.
@@ -35,8 +36,10 @@ class ReceiptBook {
   bool empty() const { return pages_.empty(); }
   // Requires: the record has committed. To add one twice is harmless.
   void Add(LogIndex index, Moment logged, std::string_view runs);
-  // The reply. It lasts until the book changes.
-  std::optional<std::string_view> Find(WriteId id);
+  // Indexes as much as `share` allows. Returns whether that was all.
+  [[nodiscard]] bool PrepareToFind(TurnShare& share);
+  // The reply. It lasts until the book changes. Requires: it has been prepared since it last changed.
+  std::optional<std::string_view> Find(WriteId id) const;
 
   // A receipt from this moment or before may have been dropped though its write was not settled.
   const Moment& forgotten() const { return forgotten_; }
@@ -58,18 +61,29 @@ class ReceiptBook {
     uint32_t size = 0;
     Instant seen;  // When it first outlasted a tick, or else zero.
   };
-  struct IndexedRun {
-    uint64_t lowest = 0;
-    uint64_t highest = 0;
-    size_t offset = 0;
+  struct Move {
+    size_t from = 0;
+    size_t to = 0;
   };
   struct Index {
-    boost::unordered_flat_map<uint64_t, std::vector<IndexedRun>> by_sender;
-    size_t end = 0;  // Of the pages that it covers.
+    static constexpr size_t kDropped = SIZE_MAX;
+    struct Spot {
+      uint32_t run = 0;
+      uint32_t offset = 0;  // Among the run's receipts.
+    };
+
+    // `moves` are of the runs that a sift has kept, in order.
+    void Follow(std::span<const Move> moves);
+
+    boost::unordered_flat_map<std::pair<uint64_t, uint64_t>, Spot> spots;  // By sender and number.
+    std::vector<size_t> runs;                                              // Their offsets in `pages_`, in order.
+    size_t end = 0;                                                        // Of the pages that it covers.
+    size_t bytes = 0;                                                      // Of all pages that it has ever covered.
+    bool used = true;                                                      // Since the last sift.
   };
 
   template <class Visit>
-  void ForEachPage(size_t offset, const Visit& visit) const;
+  void ForEachPage(const Visit& visit) const;
   template <class Visit>
   void ForEachUnsettled(const Senders& senders, std::string_view runs, const Visit& visit) const;
   void Truncate(size_t size);

@@ -87,6 +87,7 @@ void ShardReceipts::Tick() {
 Fate ShardReceipts::FateOf(WriteId id, const Moment& since) {
   using enum Fate::Kind;
   if (id.number < senders().Of(id.sender).BelowIn(shard_)) return {kForgotten};
+  if (!book_.PrepareToFind(context_.share_of_arriving)) return {kNotKnownYet};
   if (const std::optional<std::string_view> reply = book_.Find(id)) return {kApplied, *reply};
   if (whole() || gap_ends_ < since) return {since <= book_.forgotten() ? kForgotten : kNotApplied};
   asked_ = std::min(asked_.value_or(since), since);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "deep/owner/manifest_owner.h"
+#include "runtime/turn_share.h"
 #include "scan/scans.h"
 #include "shard/common/outcomes.h"
 #include "shard/common/role.h"
@@ -51,6 +52,9 @@ struct WriteContext {
   Callback<ShardId> on_progress;  // That queue should be advanced later in this turn of the loop.
 
   HeldSlots held_slots;
+  // For what requests need as they arrive, and for the writes that have waited. With one, the first could take it all.
+  TurnShare share_of_arriving{node.runtime};
+  TurnShare share_of_waiting{node.runtime};
   std::shared_ptr<bool> long_lookups = std::make_shared<bool>();  // Each lookup of a long range holds a copy.
   PendingWrites spare_writes;
   NodeLoad totals;

@@ -1,7 +1,7 @@
 #include "shard/write/write_queue.h"
 
 #include <algorithm>
-#include <map>
+#include <array>
 #include <ranges>
 
 #include "base/hash.h"
@@ -71,7 +71,7 @@ void WriteQueue::Add(StagedWrite staged, std::string_view entries) {
   context_.open.line(shard_).passable = false;
   if (first && ready()) {
     ForgetStall();
-    AdvanceArrivals();
+    AdvanceArrivals(context_.share_of_arriving);
     OpenWayRound();
   }
   if (!arrivals_.empty() || !due_.empty()) context_.on_progress(shard_);
@@ -92,7 +92,7 @@ void WriteQueue::SetRefusal(std::optional<Error> refusal) {
 }
 
 void WriteQueue::Tick() {
-  DropEndedLookups();
+  DropEndedRanges();
   if (batches_.stalled()) CancelLookups();
   if (!ready()) context_.open.line(shard_).passable = false;
 }
@@ -112,7 +112,7 @@ bool WriteQueue::Advance() {
   if (ready()) {
     ForgetStall();
     if (!due_.empty()) AdvanceLanes();
-    AdvanceArrivals();
+    AdvanceArrivals(context_.share_of_waiting);
     OpenWayRound();
   } else {
     CancelLookups();
@@ -144,14 +144,18 @@ void WriteQueue::AdvanceLanes() {
   std::vector<LaneId> due = std::exchange(due_, {});
   std::ranges::sort(due);
   due.erase(std::ranges::unique(due).begin(), due.end());
-  for (const LaneId id : due) AdvanceLane(id);
+  // They take turns, since one turn of the loop may not be enough for all.
+  std::ranges::rotate(due, std::ranges::upper_bound(due, last_served_));
+  auto next = due.begin();
+  for (; next != due.end() && !context_.share_of_waiting.spent(); ++next) AdvanceLane(last_served_ = *next);
+  due_.insert(due_.end(), next, due.end());
 }
 
 void WriteQueue::AdvanceLane(LaneId id) {
   const auto lane = lanes_.find(id);
   if (lane == lanes_.end()) return;
   while (!lane->second.empty()) {
-    const Step step = TryFirst(lane->second);
+    const Step step = TryFirst(lane->second, context_.share_of_waiting);
     if (step == Step::kWaitsInLine || step == Step::kWaitsInLane) due_.push_back(id);
     if (step == Step::kWaitsForRows) LookAhead(lane->second);
     if (step != Step::kGone) return;
@@ -160,15 +164,17 @@ void WriteQueue::AdvanceLane(LaneId id) {
   lanes_.erase(lane);
 }
 
-void WriteQueue::AdvanceArrivals() {
-  while (!arrivals_.empty() && !context_.budget.turn_is_long()) {
+void WriteQueue::AdvanceArrivals(TurnShare& share) {
+  while (!arrivals_.empty()) {
     PendingWrite& write = arrivals_.front();
     const LaneId id = LaneOf(write);
     if (!lanes_.contains(id)) {
-      const Step step = TryFirst(arrivals_);
+      const Step step = TryFirst(arrivals_, share);
       if (step == Step::kWaitsInLine) break;
       if (step == Step::kGone) continue;
       if (step == Step::kWaitsInLane) due_.push_back(id);
+    } else if (share.spent()) {
+      break;
     } else if (!write.reads_range() && !FindRows(write)) {
       LookUp(write);  // Now, so that a pipeline of them does not pay a round trip each.
     }
@@ -180,11 +186,11 @@ void WriteQueue::AdvanceArrivals() {
   if (!refused_lanes_.empty()) RefuseRestOfLanes();
 }
 
-WriteQueue::Step WriteQueue::TryFirst(PendingWrites& writes) {
+WriteQueue::Step WriteQueue::TryFirst(PendingWrites& writes, TurnShare& share) {
   PendingWrite& write = writes.front();
   const bool spent = members_spent();
   WriteDeadlines::Start start;
-  WriteObstacle obstacle = Judge(write, spent, start);
+  WriteObstacle obstacle = Judge(write, spent, share, start);
   if (!obstacle) {
     if (Result<> entered = DecideAndAppend(write, start); !entered) obstacle = std::move(entered.error());
   }
@@ -218,7 +224,7 @@ WriteQueue::Step WriteQueue::TryFirst(PendingWrites& writes) {
 }
 
 // Refusals come first, so that no write waits only to be refused. Rows come last, since they hold only for this moment.
-WriteObstacle WriteQueue::Judge(PendingWrite& write, bool spent, WriteDeadlines::Start& start) {
+WriteObstacle WriteQueue::Judge(PendingWrite& write, bool spent, TurnShare& share, WriteDeadlines::Start& start) {
   Runtime& runtime = context_.node.runtime;
   Budget& budget = context_.budget;
   if (context_.outcomes.listener().Bars(write.slot, write.ticket)) return Barred();
@@ -232,7 +238,7 @@ WriteObstacle WriteQueue::Judge(PendingWrite& write, bool spent, WriteDeadlines:
     const auto refusal = budget.Refusal(write.deadline, write.only_deletes(), spent);
     return refusal ? WriteObstacle(*refusal) : WriteWait::kBudget;
   }
-  if (budget.turn_is_long()) return WriteWait::kNextTurn;
+  if (share.spent()) return WriteWait::kNextTurn;
   if (WriteObstacle obstacle = deadlines_.JudgeClocks(write)) return obstacle;
 
   if (!FindRows(write)) {
@@ -266,8 +272,8 @@ bool WriteQueue::FindRows(PendingWrite& write) {
     const uint64_t hash = write.hash(i);
     const Need need = write.need(i);
     if (const auto written = batches_.Find(key, hash)) {
-      rows_.push_back(RowOf(written->state, !need.value).value());
-    } else if (write.lookup) {
+      rows_.push_back(RowOf(*written, !need.value).value());
+    } else if (write.lookup && write.lookup->rows[i]) {
       rows_.push_back(*write.lookup->rows[i]);
     } else {
       const bool looks_up = row_bytes_ > kMostPeekedBytes || context_.node.runtime.Chaos("write.look_up_needlessly");
@@ -276,7 +282,7 @@ bool WriteQueue::FindRows(PendingWrite& write) {
       rows_.push_back(std::move(*row));
     }
     row_bytes_ += rows_.back().value.size();
-    context_.budget.Handle(rows_.back().value.size());
+    Spend(rows_.back().value.size());
   }
   return true;
 }
@@ -294,10 +300,10 @@ bool WriteQueue::FindRange(PendingWrite& write) {
   batches_.Flush();
   for (size_t batch = 0; batch < batches_.logged(); ++batch) {
     range.Overlay(batches_.EntriesOf(batch));
-    context_.budget.Handle(batches_.EntriesOf(batch).size());
+    Spend(batches_.EntriesOf(batch).size());
   }
   rows_ = range.Known();
-  context_.budget.Handle(rows_.size() * sizeof(Row));
+  Spend(rows_.size() * sizeof(Row));
   deadlines_.Age(rows_);
   std::erase_if(rows_, [](const Row& row) { return !row.live; });
   if (const size_t wanted = write.change->reads.limit; rows_.size() >= wanted) {
@@ -328,9 +334,7 @@ Result<> WriteQueue::DecideAndAppend(PendingWrite& write, const WriteDeadlines::
     std::vector<Mutation> mutations = write.change->decide(rows_);
     // It has no earlier time to fall back on, if another stall has come since `start` was read.
     if (write.change->lacks_time && !TimeOfDayAt(context_.node).known()) return Fail(TimeUnknown());
-    // Its bytes need not show its work. A nanosecond counts as one.
     const Duration took = context_.node.runtime.Now() - began;
-    context_.budget.Handle(took / 1ns);
     if (took > kLongDecision) {
       resting_slot_ = write.slot;
       rests_until_ = began + took + std::min(took, kLongestRest);
@@ -346,7 +350,7 @@ Result<> WriteQueue::DecideAndAppend(PendingWrite& write, const WriteDeadlines::
         mutation.forget_at = clock_.NewDeadline();
         Stamp();
       }
-      if (mutation.value) context_.budget.Handle(mutation.value->size());
+      if (mutation.value) Spend(mutation.value->size());
       AppendMutation(write.batch, mutation, context_.node.settings.large_value_bytes);
       if (write.batch.size() > kMostRecordBytes) {
         return Fail(write.reads_range()
@@ -394,8 +398,6 @@ void WriteQueue::LookAhead(PendingWrites& lane) {
 void WriteQueue::LookUp(PendingWrite& write) {
   context_.node.runtime.Count("write.lookups");
   write.lookup = std::make_shared<Lookup>();
-  write.lookup->write = &write;
-  lookups_.push_back(write.lookup);
   write.lookup->rows.resize(write.key_count());
   Query query = write.MakeQuery();
   if (write.room == 0)
@@ -403,19 +405,23 @@ void WriteQueue::LookUp(PendingWrite& write) {
   if (query.range) {
     query.limit = static_cast<uint32_t>(write.room);
     write.lookup->range = std::make_unique<RangeRows>(query);
+    ranges_.push_back(write.lookup);
     if (!range_turn_) range_turn_ = std::make_shared<bool>();
     write.lookup->range_turn = range_turn_;
     if (write.room > kShortRangeKeys) write.lookup->turn = context_.long_lookups;
   } else {
     query.room = write.room;
+    write.lookup->sought.reserve(write.key_count());
+    for (size_t i = 0; i < write.key_count(); ++i)
+      write.lookup->sought.push_back(sought_.Add(write.hash(i), {&write, i}));
   }
   source_.LookUp(std::move(query), [this, &write, lookup = std::weak_ptr(write.lookup)](Result<Answer> answer) {
     if (!lookup.expired()) OnLookedUp(write, std::move(answer));
   });
 }
 
-void WriteQueue::DropEndedLookups() {
-  std::erase_if(lookups_, [](const auto& lookup) { return lookup.expired(); });
+void WriteQueue::DropEndedRanges() {
+  std::erase_if(ranges_, [](const auto& lookup) { return lookup.expired(); });
 }
 
 void WriteQueue::OnLookedUp(PendingWrite& write, Result<Answer> answer) {
@@ -442,40 +448,53 @@ void WriteQueue::OnLookedUp(PendingWrite& write, Result<Answer> answer) {
     return write.lookup.reset();
   }
   for (size_t i = 0; write.lookup && i < answer->rows.size(); ++i) {
-    if (!write.lookup->rows[i]) Keep(write, i, std::move(answer->rows[i]));
+    if (write.lookup->sought[i] && !write.lookup->rows[i]) Keep(write, i, std::move(answer->rows[i]));
   }
 }
 
 void WriteQueue::OnCommitting() {
   // A stall ends here, and no write need be waiting to notice that.
   ForgetStall();
-  std::map<std::pair<std::string_view, bool>, Row> expanded;  // Many writes may wait for one large value.
-  std::optional<std::vector<Entry>> sorted;
-  DropEndedLookups();
-  for (const std::weak_ptr<Lookup>& lookup : lookups_) {
-    PendingWrite& write = *lookup.lock()->write;
-    if (write.lookup->range) {
-      if (!sorted) sorted = SortBatch(batches_.EntriesOf(0), [](const Entry&) { return true; });
-      write.lookup->range->Overlay(*sorted);
-    }
-    for (size_t i = 0; write.lookup && i < write.key_count(); ++i) {
-      // A later write of the key hides this one until it commits in its turn.
-      const auto written = batches_.Find(write.key(i), write.hash(i));
-      if (!written || !written->commits_next) continue;
-      context_.node.runtime.Count("write.lookup_overtaken");
-      const bool keys_only = !write.need(i).value;
-      const auto [row, fresh] = expanded.try_emplace({write.key(i), keys_only});
-      if (fresh) row->second = RowOf(written->state, keys_only).value();
-      Keep(write, i, row->second);
-    }
+  const std::string_view entries = batches_.EntriesOf(0);
+  DropEndedRanges();
+  if (!ranges_.empty()) {
+    const std::vector<Entry> sorted = SortBatch(entries, [](const Entry&) { return true; });
+    for (const std::weak_ptr<Lookup>& lookup : ranges_) lookup.lock()->range->Overlay(sorted);
   }
+  if (sought_.empty()) return;
+  for (const Place& place : batches_.PlacesOf(0)) {
+    if (sought_.Has(place.hash)) Overtake(FirstEntry(entries.substr(place.offset)), place.hash);
+  }
+}
+
+// Only the first write of a lane keeps its row up to date. One that follows lets go of the key, and asks memory in its
+// turn. So a commit's work for a key grows with the connections, and not with the depth of their pipelines.
+void WriteQueue::Overtake(const Entry& entry, uint32_t hash) {
+  // A later write of the key hides this one until it commits in its turn.
+  if (batches_.Find(entry.key, hash).value().data() != entry.state.data()) return;
+  std::array<std::optional<Row>, 2> expanded;  // With and without the value. Many writes may wait for a large one.
+  for (const auto& [write, key] : sought_.Find(hash)) {
+    if (!write->lookup || write->key(key) != entry.key) continue;
+    context_.node.runtime.Count("write.lookup_overtaken");
+    if (Follows(*write)) {
+      write->lookup->sought[key] = {};
+      write->lookup->rows[key].reset();
+      continue;
+    }
+    const bool keys_only = !write->need(key).value;
+    if (!expanded[keys_only]) expanded[keys_only] = RowOf(entry.state, keys_only).value();
+    Keep(*write, key, *expanded[keys_only]);
+  }
+}
+
+bool WriteQueue::Follows(const PendingWrite& write) const {
+  const auto lane = lanes_.find(LaneOf(write));
+  return lane != lanes_.end() && &lane->second.front() != &write;
 }
 
 // Values count as waiting. With no room for them, a write that can't go on at once asks again when it can.
 void WriteQueue::Keep(PendingWrite& write, size_t key, Row row) {
-  const auto lane = lanes_.find(LaneOf(write));
-  const bool follows = lane != lanes_.end() && &lane->second.front() != &write;
-  if ((follows || !context_.budget.Admits(write.only_deletes(), members_spent())) && !row.value.empty() &&
+  if (!row.value.empty() && (Follows(write) || !context_.budget.Admits(write.only_deletes(), members_spent())) &&
       (!context_.budget.accepting() || context_.node.runtime.Chaos("write.drop_early_rows"))) {
     due_.push_back(LaneOf(write));
     context_.on_progress(shard_);

@@ -68,13 +68,13 @@ class WriteQueue {
   void AwaitService();
   void AdvanceLanes();
   void AdvanceLane(LaneId id);
-  void AdvanceArrivals();
+  void AdvanceArrivals(TurnShare& share);
 
   // Acts on what Judge says of the first write.
-  Step TryFirst(PendingWrites& writes);
+  Step TryFirst(PendingWrites& writes, TurnShare& share);
   // If nothing is in its way, `rows_` and `start` are what to decide it by. `spent` is members_spent().
   // It consumes nothing: after any wait, the write is judged again from the same lookup.
-  WriteObstacle Judge(PendingWrite& write, bool spent, WriteDeadlines::Start& start);
+  WriteObstacle Judge(PendingWrite& write, bool spent, TurnShare& share, WriteDeadlines::Start& start);
   bool FindRows(PendingWrite& write);
   std::optional<Row> Peek(std::string_view key, uint64_t hash, const Need& need);
   bool FindRange(PendingWrite& write);
@@ -82,15 +82,20 @@ class WriteQueue {
   uint64_t KeyBytes(const PendingWrite& write) const;
   Result<> DecideAndAppend(PendingWrite& write, const WriteDeadlines::Start& start);
   void Stamp();
+  // For the simulator: copying or comparing a byte counts as a nanosecond.
+  void Spend(uint64_t bytes) { context_.node.runtime.Spend(Duration(bytes)); }
 
   bool HasRoomForRange(int most_lookups) const;
   bool MayLookUp(const PendingWrite& write) const;
   void LookAhead(PendingWrites& lane);
   void LookUp(PendingWrite& write);
-  void DropEndedLookups();
+  void DropEndedRanges();
   // Forgets what was looked up, since another owner may write before this one serves again.
   void CancelLookups();
   void OnLookedUp(PendingWrite& write, Result<Answer> answer);
+  // The entry is about to commit, and lookups wait for keys with its hash.
+  void Overtake(const Entry& entry, uint32_t hash);
+  bool Follows(const PendingWrite& write) const;
   void Keep(PendingWrite& write, size_t key, Row row);
 
   void RefuseFirst(PendingWrites& writes, const Error& error);
@@ -107,17 +112,19 @@ class WriteQueue {
   Source& source_;
   WriteDeadlines deadlines_;
 
+  SoughtKeys sought_;  // It outlives the lookups.
   PendingWrites arrivals_;
   // Each is older than the arrivals, and either due or waiting for a lookup.
   boost::unordered_flat_map<LaneId, PendingWrites> lanes_;
   std::vector<LaneId> due_;  // May repeat.
+  LaneId last_served_ = 0;
   // Clients send a write again that got -CLUSTERDOWN, so none that waits behind it may run. Empty between turns.
   boost::unordered_flat_map<LaneId, Error> refused_lanes_;
   // After a decision that took long, the slot's next one waits as long again, so that other writes get whole turns.
   std::optional<Slot> resting_slot_;
   Instant rests_until_;
-  std::vector<std::weak_ptr<Lookup>> lookups_;  // Some may have ended.
-  std::shared_ptr<bool> range_turn_;            // Each lookup of a range holds a copy.
+  std::vector<std::weak_ptr<Lookup>> ranges_;  // Their lookups. Some may have ended.
+  std::shared_ptr<bool> range_turn_;           // Each lookup of a range holds a copy.
   std::optional<std::string>
       lookup_failure_;     // Of the last lookup. Writes then wait for a turn only until their deadline.
   std::vector<Row> rows_;  // What FindRows found. It stops once their values pass the limit of a lookup.
