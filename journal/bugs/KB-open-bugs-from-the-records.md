@@ -15,5 +15,4 @@ Area: testing. Kind: bug. State: open.
 | KB18 | Status says "0 B/s" of a backup that copies, and advises write nodes for [XC1](XC1-quick-hand-offs-outran-a-backup.md). | It knows neither the bytes nor that cause. | Report both. | None |
 | KB19 | A dead merge node's files [wait ten minutes](../reboots.md) to be copied. | A choice, which spares a reboot the copy. | Copy at once, and call it off at a return. | None |
 | KB20 | After an upgrade, TLS connections [stay on the old gateway](../check-of-0.6.0.md), which status does not show. | They can't be handed over. | List old processes, and close their connections at a pause. | None |
-| KB22 | `tercet bench` calls right answers wrong after a run with more `--keys-per-meter`. | Its scans meet the earlier run's keys. | Ignore those. | `test_tools.py` |
 | JU1 | An overload that stops loops [gets live owners failed over](../weak-machines.md). | The loop answers the probes. | Answer them from another thread, with the loop's progress. | None |

@@ -1,8 +1,7 @@
-"""The feed, the import, snapshots and the load generator."""
+"""The feed, the import and snapshots."""
 
 import contextlib
 import itertools
-import json
 import os
 import random
 import shutil
@@ -135,23 +134,12 @@ def test_an_expired_row_of_a_csv_file_deletes_nothing(tmp_path):
 
 @known("KB14", seconds=45)
 def test_a_snapshot_ends_beside_writes_though_an_owner_is_far(in_memory):
-    writes = [("SET", key, 1) for key in meters(50)]
     with Site(in_memory) as site:
         site.run("archive", "start", "--to", in_memory / "history")
-        with sending(site, lambda: writes, 0.01):
-            site.run("snapshot", "create")
-            with slow_link(site, "write-1", delay_ms=60), slow_link(site, "write-2", delay_ms=60):
+        with site.surge(2000):
+            site.run("snapshot", "create", "--to", in_memory / "history")
+            with slow_link(site, "write-1", delay_ms=70), slow_link(site, "write-2", delay_ms=70):
                 try:
-                    site.run("snapshot", "create", timeout=30)
+                    site.run("snapshot", "create", "--to", in_memory / "history", timeout=30)
                 except subprocess.TimeoutExpired:
                     promised(False, "the snapshot had not ended after 30 s")
-
-
-@known("KB22", seconds=10)
-def test_the_generator_ignores_the_keys_of_a_larger_run(in_memory):
-    flags = ["--meters=200", "--rate=2000", "--duration=2s", "--threads=1", "--ops=set=1,scan=1", "--json"]
-    with Site(in_memory) as site:
-        site.run("bench", *flags, "--keys-per-meter=20", f"--state={in_memory}/larger")
-        report = json.loads(site.run("bench", *flags, "--keys-per-meter=5", f"--state={in_memory}/smaller",
-                                     check=False).stdout)
-        promised(not report["wrong"], f"it called right answers wrong: {report['wrong_examples'][:1]}")
