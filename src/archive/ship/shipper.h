@@ -2,12 +2,16 @@
 
 #include <array>
 #include <map>
+#include <set>
 
-#include "archive/ship/audit.h"
 #include "archive/ship/fence_watch.h"
+#include "archive/ship/log_headway.h"
+#include "archive/ship/own_audit.h"
+#include "archive/ship/rival_watch.h"
 #include "archive/ship/shared_check.h"
 #include "archive/ship/shipped_shard.h"
 #include "archive/ship/snapshot_writer.h"
+#include "archive/ship/stand_ins.h"
 #include "archive/ship/uploader.h"
 #include "base/version.h"
 
@@ -30,8 +34,8 @@ struct ShipperParts {
 };
 
 // One backup's part in one run of the archive. It ships the shards of which it is the first backup that is up: their
-// log in one object a second, and their bases. Whoever ships the first shard also takes snapshots and
-// sweeps the place.
+// log in one object a second, and their bases. Whoever ships the first shard also takes snapshots,
+// sweeps the place and looks for rivals.
 //
 // Two backups may ship a shard at once. Both write only what has committed, under names of their own, so neither needs
 // a fence. A backup that is cut off from the place goes on trying, while the next one stands in for it.
@@ -43,7 +47,10 @@ class Shipper {
 
   uint64_t run() const { return context_.run; }
   void OnApplied(const Record& record) {
-    if (ShippedShard* shard = shards_.Find(record.shard())) shard->OnApplied(record);
+    ShippedShard* shard = shards_.Find(record.shard());
+    if (shard == nullptr) return;
+    headway_.OnOwed(record.bytes().size());
+    shard->OnApplied(record);
   }
   void OnAsk(CheckShare share, Responder<CheckShare> respond);
   void Describe(ArchiveReport& report) const;
@@ -52,7 +59,7 @@ class Shipper {
 
  private:
   // One call of each kind is under way at a time.
-  enum class Job : uint8_t { kCheck, kResume, kLog, kBases, kAudit, kSnapshot, kSweep };
+  enum class Job : uint8_t { kCheck, kResume, kLog, kBases, kAudit, kRivals, kSnapshot, kSweep };
   struct JobState {
     std::optional<Instant> running_since;
     std::optional<Instant> trying_since;  // The start of the first call since the last that succeeded.
@@ -74,28 +81,28 @@ class Shipper {
   template <class Work, class Done>
   void Begin(Job job, Work work, Done done);
 
-  // Whether it has tried for so long that another backup should stand in.
-  bool Stalled(Job job) const;
   bool NeedsStandIn() const;
   // An error if the place has long left a call unanswered.
   Result<> CheckPlaceAnswers() const;
   void Tick();
   void NoteForeignHistory();
   void NoteIfBehind();
-  std::optional<Process> ShipperOf(ShardId shard) const;
+  void ChooseShards();
   ChainWriter* WriterOf(ShardId shard, uint64_t chain);
   void Check();
   void Resume();
   void Fetch();
   void ShipLog();
+  void OnLogWritten();
   void CutLog();
   std::shared_ptr<BaseUpload> ChooseBase();
   void PublishBases();
   void AuditIfDue();
-  void OnAudited(const std::vector<Claim>& claims, const Findings& findings);
+  void OnAudited(const std::vector<Claim>& claims, const Flaws& flaws);
+  void LookForRivals();
   void TakeSnapshot();
   void CutSnapshot();
-  void CheckDraft(Snapshot draft);
+  std::vector<NodeId> Checkers() const;
   void OnDraftChecked(const Result<std::vector<LogFinding>>& findings);
   void OnSnapshotFailed(const Error& error);
   void DropSpareSnapshot();
@@ -111,6 +118,9 @@ class Shipper {
   bool behind_ = false;  // It stalled before it had a chain that can be read, so a stand-in must go on until it has.
   const Instant began_ = parts_.runtime.Now();
   uint64_t shipped_bytes_ = 0;
+  LogHeadway headway_;
+  StandIns stand_ins_{parts_.map, parts_.peers.self()};
+  std::set<ShardId> stood_in_for_;  // Since it last wrote a log object.
 
   size_t fetches_ = 0;
   size_t fetch_turn_ = 0;
@@ -122,8 +132,13 @@ class Shipper {
   Uploader uploader_;
   std::map<ShardId, Base> uploaded_;  // They wait for their chains to be archived far enough.
 
+  const std::shared_ptr<OwnAudit> audit_ = std::make_shared<OwnAudit>();
   Instant next_audit_ = Instant::max();
-  std::optional<ShardId> forked_;   // An audit or a sweep has found two histories of it.
+  Instant audited_names_at_ = began_;
+  std::optional<Instant> next_audit_of_heads_;  // While a snapshot is due.
+  std::shared_ptr<RivalWatch> rivals_;
+  Instant next_look_for_rivals_;
+  std::optional<ShardId> forked_;   // The watch for rivals, an audit or a sweep has found two histories of it.
   std::optional<ShardId> foreign_;  // That one, or one whose chain ends in another history.
 
   uint64_t cut_for_ = 0;  // The request.
