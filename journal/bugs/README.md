@@ -59,7 +59,6 @@ Each page says what was tried, or that nothing was. The [README](../../docs/know
 | ARC8 | [Bases crowd the log off the link](ARC8-bases-crowd-the-log-off-the-link.md) |
 | TOOL3 | [A busy stream starves a filtered one](TOOL3-a-busy-stream-starves-a-filtered-one.md) |
 | TOOL6 | [The feed shows gaps where the archive has no hole](TOOL6-the-feed-shows-gaps-where-the-archive-has-no-hole.md) |
-| OT4 | [An expired row of a CSV file deletes the live key](OT4-an-expired-row-of-a-csv-file-deletes-the-live-key.md) |
 | OT6 | [A second standby follows a replaced site, and looks current](OT6-a-second-standby-follows-a-replaced-site-and-looks-current.md) |
 | OT7 | [At a standby, TTL goes by the clock](OT7-at-a-standby-ttl-goes-by-the-clock.md) |
 | OT5 | [A copy from images keeps the original's lease](OT5-a-copy-from-images-keeps-the-originals-lease.md) |

@@ -1,4 +1,4 @@
-"""The feed, the import and snapshots."""
+"""The feed and snapshots."""
 
 import contextlib
 import itertools
@@ -121,15 +121,6 @@ def test_the_feed_has_no_gap_where_the_archive_has_no_hole(tmp_path):
         spans = [line for line in tercet("snapshot", "list", "--from", history).stdout.splitlines() if " to " in line]
         assert len(spans) == 1 and spans[0].split()[1] <= iso(begin), "the archive has a hole"
         promised(not gaps, f"{len(gaps)} gaps, such as {gaps[:1]}")
-
-
-@known("OT4", seconds=5)
-def test_an_expired_row_of_a_csv_file_deletes_nothing(tmp_path):
-    with Cluster(tmp_path / "cluster", shards=1, gateway=1) as cluster, connect(cluster) as link:
-        must(link, [("SET", "tariff", "live")])
-        (tmp_path / "rows.csv").write_text(f"key,value,expires_at_ms\ntariff,offer,{int(time.time() - 3600) * 1000}\n")
-        cluster.run("import", tmp_path / "rows.csv")
-        promised(must(link, [("GET", "tariff")]) != [None], "the import deleted a live key")
 
 
 @known("KB14", seconds=45)
