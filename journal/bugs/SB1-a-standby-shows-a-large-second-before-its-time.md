@@ -1,6 +1,8 @@
 # SB1: A standby shows a large second before its time
 
-Area: archive. Kind: bug. State: open.
+Area: archive. Kind: bug. State: fixed.
+
+**Found by** a tester (a model), in a recorded run.
 
 **How it showed.** In run 64 of [the independent check](../check-of-0.6.0.md#the-last-check), one read at a standby cluster gave three keys of one slot. The first had expired at the source, which had shown it gone, 30 ms before the other two were sent.
 So the source never had that state.
@@ -11,12 +13,10 @@ Until that commits, the slots of earlier parts have the second's writes and the 
 **How we knew.** A small script let a key expire and then wrote its slot, while a client read both at the standby. It saw both in 12 of 12 seconds of 2.4 MB, and in none of 12 small ones. Release 0.5.0 gave the same counts.
 The size of that second in run 64 was not kept, so that it had this cause is an inference.
 
-**What it costs.** No write is lost, and the source's answers are right. The state lasts until the second's last part commits, which is as a rule milliseconds, or longer if the follower fails just then.
+**What it did.** No write is lost, and the source's answers are right. The state lasts until the second's last part commits, which is as a rule milliseconds, or longer if the follower fails just then.
 
-**Ways to fix it.** None was tried.
+**Fix.** A second is now one record, together with its time. [Whole seconds](../whole-seconds.md) has the other designs, and the cost.
 
-- Moving the time with the first part would be wrong the other way. A later slot would lose keys whose expiry that second puts off.
-- The follower could turn the second's own overdue writes into deletions, but it does not know of older keys that expire in it.
-- The owner could hold reads from a second's first part to its last, or stage the parts and show them together.
+The rest of a take-over had the same fault, since it leaves the shard's time alone. Until the promotion, a read is now refused if it meets a deadline within the rest's seconds.
 
-**Test.** `tests/known/test_standby.py`.
+**Tests.** `test_a_standby_never_shows_an_expired_key_beside_a_later_write` and `RestOfATakeOver.*`.

@@ -83,6 +83,13 @@ uint64_t DigestOf(const std::vector<std::string>& fences) {
   return digest;
 }
 
+bool HasSwitched(const std::vector<std::string>& fences, uint64_t term) {
+  return std::ranges::any_of(fences, [term](const std::string& path) {
+    const PromotionFence fence = PromotionFence::Parse(path);
+    return fence.term && fence.Binds(term);
+  });
+}
+
 // Not every file system allows a colon.
 std::string MinuteOf(UnixMs time) {
   const std::string text = FormatTime(time);

@@ -58,6 +58,7 @@ struct Position {
   uint64_t term = 0;             // As in Restoration.
   uint64_t overruled = 0;        // The DigestOf Restoration::overruled.
   uint64_t lease_ms = 0;         // SourceLease::stated_ms.
+  bool standby = false;          // As in Restoration. Releases before 0.7.0 leave it out.
 };
 
 // Of a log object. Along a chain the times rise.
@@ -168,6 +169,8 @@ struct PromotionFence {
 
 // Stands for those of the fences that are of take-overs. It is a sum, to which each of one standby adds the same.
 uint64_t DigestOf(const std::vector<std::string>& fences);
+// Whether one of the fences is of a planned switch, and binds a source in this term.
+bool HasSwitched(const std::vector<std::string>& fences, uint64_t term);
 
 inline constexpr const char* kSnapshotsFolder = "snapshots";
 inline constexpr const char* kLabelPath = "tercet-archive";

@@ -39,7 +39,7 @@ struct RestoreFlags {
   std::string scratch = ".";
 };
 
-// A cluster that exists, and that can do what these commands ask.
+// A cluster that exists, that can do what these commands ask, and whose leader takes the admin key.
 struct Target {
   ClusterAccess access;
   AdminSession session;
@@ -48,7 +48,7 @@ struct Target {
   static Result<Target> Find(const ClusterFlags& flags) {
     auto access = flags.Resolved();
     auto session = access.and_then(AdminSession::Open);
-    auto status = session.and_then([](AdminSession& opened) { return opened.Status(); });
+    auto status = session.and_then([](AdminSession& opened) { return opened.Status(/*as_order=*/true); });
     if (!status) return Fail(status.error());
     if (status->value("cluster_id", "").find_first_not_of('0') == std::string::npos ||
         AddressesOf(*status, {"write"}).empty())
@@ -169,11 +169,11 @@ Result<> Demote(const RestoreFlags& flags) {
       });
 }
 
+// It goes by the shards, since status lacks those that have yet to report.
 Result<> RecallIfDemoted(Target& target) {
-  const Json shards = target.status.value("restore", Json());
-  if (!shards.is_object() || shards.value("demoted", 0) == 0) return {};
   return target.AwaitSwitch<Logged>([](restore::Switch& work, auto done) { work.Recall(done); })
-      .and_then([&target](const Logged& logged) {
+      .and_then([&target](const Logged& logged) -> Result<> {
+        if (logged.rounds == 0) return {};
         PrintLine(
             "Waiting for the archive to say that the switch is off. If it can't, and no standby has been or will be "
             "promoted, add --take-over.");

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "archive/read/staleness.h"
 #include "archive/read/verify.h"
 #include "archive/retention.h"
 #include "base/calendar.h"
@@ -52,12 +53,15 @@ Result<> Verdict(uint64_t problems) {
   return Fail(Code::kCorrupt, fmt::format("the archive is not whole. Problems found: {}", problems));
 }
 
-Json Listing(const Repository& place, const Catalog& catalog, const std::vector<std::string>& snapshots) {
+Json Listing(const Repository& place, const Catalog& catalog, archive::Standing standing,
+             const std::vector<std::string>& snapshots) {
+  constexpr std::array kStandings{"open", "standby", "demoted", "replaced"};
   Json times = Json::array();
   for (const TimeSpan& span : catalog.Times())
     times.push_back({{"first", FormatTime(span.first)}, {"last", FormatTime(span.last)}});
   return {{"cluster_id", fmt::format("{:016x}", place.label().cluster_id)},
           {"shards", place.label().shard_count},
+          {"site", kStandings.at(static_cast<size_t>(standing))},
           {"times", times},
           {"snapshots", snapshots}};
 }
@@ -65,6 +69,7 @@ Json Listing(const Repository& place, const Catalog& catalog, const std::vector<
 void Print(const Json& listing) {
   const auto word = [](const Json& text) { return text.get<std::string>(); };
   fmt::print("Cluster   {}, of {} shards\n", word(listing["cluster_id"]), listing["shards"].dump());
+  if (listing["site"] != "open") fmt::print("Site      {}, and takes no writes\n", word(listing["site"]));
   if (listing["times"].empty()) fmt::print("Seconds   none\n");
   for (const Json& span : listing["times"]) fmt::print("Seconds   {} to {}\n", word(span["first"]), word(span["last"]));
   for (const Json& id : listing["snapshots"]) fmt::print("Snapshot  {}\n", word(id));
@@ -76,7 +81,9 @@ Result<> List(const Repository& place, const SnapshotFlags& flags) {
   const auto only = [&flags](const archive::Snapshot&) { return std::vector{flags.id}; };
   const auto snapshots = flags.id.empty() ? place.ListSnapshots() : place.ReadSnapshot(flags.id).map(only);
   if (!snapshots) return Fail(snapshots.error());
-  const Json listing = Listing(place, *catalog, *snapshots);
+  const Result<archive::Standing> standing = StandingOf(place, *catalog);
+  if (!standing) return Fail(standing.error());
+  const Json listing = Listing(place, *catalog, *standing, *snapshots);
   flags.json ? fmt::print("{}\n", listing.dump(2)) : Print(listing);
   for (const Error& problem :
        std::span(catalog->problems()).first(std::min(catalog->problems().size(), kMostListedProblems)))

@@ -18,6 +18,12 @@ struct Feature {
 // A source may take writes only under a lease from its archive's place, and logs its length for the standby.
 inline constexpr Feature kSourceLease{5};
 
+// An owner calls a switch off only once a backup has told it that the archive has the recall.
+inline constexpr Feature kArchivedRecalls{6};
+
+// A standby's shard serves no reads between the parts of a large second, and can go back to what it had before them.
+inline constexpr Feature kWholeSteps{6};
+
 // Each archived second has an era, which counts the steps back of the cluster's time.
 inline constexpr Feature kEras{5};
 

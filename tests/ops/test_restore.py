@@ -10,7 +10,8 @@ import pytest
 import redis
 
 from clients.test_users import change_secret
-from ops.test_archive import ROWS, export, folder, follow_manual, load, read, refusal, small_cluster  # noqa: F401
+from ops.test_archive import (ROWS, export, folder, follow_manual, listing, load, read, refusal,  # noqa: F401
+                              small_cluster)
 from support.cluster import TERCET, Cluster, tercet
 
 
@@ -105,6 +106,23 @@ def test_an_export_of_a_site_that_takes_no_writes_says_so():
         assert "warning" not in cluster.run("export", "--out=out.jsonl").stderr
         cluster.run("demote")
         assert "was demoted" in cluster.run("export", "--out=out.jsonl").stderr
+
+
+def test_the_archive_of_a_replaced_site_does_not_pass_for_the_present():
+    with small_cluster() as cluster, small_cluster("standby") as standby:
+        leave_behind(cluster, standby)
+        assert listing("--from=history")["site"] == "open"
+        cluster.run("demote")
+        assert "was demoted" in tercet("export", "--from=history", "--at=latest", "--out=out.jsonl").stderr
+        with subprocess.Popen([TERCET, "restore", "--dir=standby", "--from=history", "--follow"]) as follower:
+            try:
+                standby.run("promote")
+            finally:
+                follower.kill()
+        refused = refusal("export", "--from=history", "--at=latest", "--out=out.jsonl")
+        assert "has been promoted" in refused
+        assert export("--from=history", "--at", refused.split("--at ")[1].split()[0]) == ROWS
+        assert "Site      replaced" in tercet("snapshot", "list", "--from=history").stdout
 
 
 def test_an_export_through_a_gateway_of_a_site_that_takes_no_writes_says_so():

@@ -329,6 +329,64 @@ TEST_F(Promotion, ASwitchThatIsCalledOffNoLongerOpensTheStandby) {
   EXPECT_THAT(RefusalOf(Tool(target).Promote()), HasSubstr("--take-over"));
 }
 
+TEST_F(Promotion, NoOwnerCallsASwitchOffBeforeTheArchiveSaysSoWhateverTheCommandDoes) {
+  ASSERT_TRUE(Succeeded(Archived(Tool(source).Demote())));
+  archive.drive().faults().read_only = true;
+  ASSERT_TRUE(Succeeded(Tool(source).Recall().Await()));
+  Tool hasty(source);
+  ASSERT_THAT(ErrorOf(hasty.Promote().Await(20s)), HasSubstr("does not say yet that the switch is off"));
+  ASSERT_EQ(ShardsThatTakeWrites(source), 0);
+  archive.drive().faults() = {};
+  ASSERT_TRUE(Succeeded(hasty.Await()));
+  EXPECT_EQ(ShardsThatTakeWrites(source), 4);
+}
+
+TEST_F(Promotion, ARecallLeavesAloneWhatWasNotDemoted) {
+  for (Cluster* site : {&source, &target}) EXPECT_EQ(Tool(*site).Recall().Await().value(), "0");
+  EXPECT_EQ(ShardsThatTakeWrites(source), 4);
+}
+
+TEST_F(Promotion, ADemotionThatStopsHalfWayIsATroubleUntilItIsCalledOff) {
+  const auto troubles = [this] { return source.Status().value().at("troubles").dump(); };
+  Tool interrupted(source);
+  const restore::States states = interrupted.Survey().value();
+  ASSERT_TRUE(source.Await<restore::States>(
+      [&](auto done) { interrupted.owners().ShiftEach(states, {1}, restore::Stage::kDemoted, std::move(done)); }));
+  world.RunFor(3s);
+  EXPECT_THAT(troubles(), HasSubstr("Only 3 of the shards take writes"));
+  ASSERT_TRUE(Succeeded(Archived(Tool(source).Recall())));
+  ASSERT_TRUE(Succeeded(Tool(source).Promote().Await()));
+  world.RunFor(3s);
+  EXPECT_EQ(troubles(), "[]");
+}
+
+TEST_F(Promotion, NoReaderTakesTheOldSiteForThePresent) {
+  const archive::Wish latest{.by_time = true};
+  const auto caveat = [this](const archive::Wish& wish) { return archive.Find(wish).value().Caveat(wish, 0); };
+  EXPECT_EQ(caveat(latest), "");
+  const UnixMs demoted = Archived(Tool(source).Demote()).value();
+  EXPECT_THAT(caveat(latest), HasSubstr("was demoted"));
+  ASSERT_TRUE(Succeeded(follower->AwaitOutput("was demoted")));
+  ASSERT_TRUE(Succeeded(Tool(target).Promote().Await()));
+  world.RunFor(3s);
+  for (const archive::Wish& wish : {latest, archive::Wish()})
+    EXPECT_THAT(ErrorOf(archive.Find(wish)), testing::AllOf(HasSubstr("has been promoted"), HasSubstr("--at 20")));
+  EXPECT_THAT(caveat({.by_time = true, .time = demoted}), HasSubstr("has been promoted"));
+
+  ASSERT_NO_FATAL_FAILURE(Overrule());
+  EXPECT_EQ(caveat(latest), "");
+}
+
+TEST_F(Promotion, NorTheArchiveOfASourceThatWasLostAndNeverSawItsFence) {
+  CutOffThePlace(true);
+  ASSERT_TRUE(Succeeded(Tool(target).TakeOverSwitchedOff().Await()));
+  EXPECT_THAT(ErrorOf(archive.Find({.by_time = true})), HasSubstr("has been promoted"));
+  CutOffThePlace(false);
+  world.RunFor(3s);
+  ASSERT_NO_FATAL_FAILURE(Overrule());
+  EXPECT_TRUE(Succeeded(archive.Find({.by_time = true})));
+}
+
 TEST_F(Promotion, ASwitchThatHasHappenedCannotBeCalledOffThoughTheSourceHearsOfItLate) {
   ASSERT_TRUE(Succeeded(Archived(Tool(source).Demote())));
   CutOffThePlace(true);

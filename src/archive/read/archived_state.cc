@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "archive/read/staleness.h"
 #include "base/calendar.h"
 #include "base/quantity.h"
 
@@ -58,21 +57,35 @@ Result<ArchivedState> ArchivedState::Find(const Repository& place, const Wish& w
   if (!ids) return Fail(ids.error());
   const Result<Catalog> catalog = Catalog::Read(place);
   if (!catalog) return Fail(catalog.error());
-  if (ids->empty())
-    return ChooseSecond(*catalog, wish).map([&](RestorePoint point) { return OfSecond(place, *catalog, point); });
-  return OfSnapshot(place, ids->back()).and_then([&](ArchivedState moment) {
-    return CheckEndsWith(*catalog, ids->back(), *moment.snapshot_).map([&] { return std::move(moment); });
-  });
+  const Result<Standing> standing = StandingOf(place, *catalog);
+  if (!standing) return Fail(standing.error());
+  const auto of_second = [&](RestorePoint point) { return OfSecond(place, *catalog, point); };
+  Result<ArchivedState> moment =
+      ids->empty() ? ChooseSecond(*catalog, wish).map(of_second) : OfSnapshot(place, ids->back());
+  if (!moment) return moment;
+  if (moment->snapshot_) {
+    if (Result<> last = CheckEndsWith(*catalog, ids->back(), *moment->snapshot_); !last) return Fail(last.error());
+  }
+  moment->standing_ = *standing;
+  if (*standing != Standing::kReplaced || wish.time || wish.follows) return moment;
+  return Fail(Code::kInvalid,
+              fmt::format("a standby has been promoted in place of the archive's cluster, so this archive lacks all "
+                          "writes since. Read the new site's archive, or give {} for the old site's last state",
+                          moment->snapshot_ ? "the id " + ids->back() : "--at " + FormatTime(moment->time_)));
 }
 
 // Only a clock tells that a whole archive has fallen behind, or has been stopped.
 std::string ArchivedState::Caveat(const Wish& wish, UnixMs now) const {
-  if (repeated_)
-    return fmt::format("The clocks showed {} twice. This is the state from before they were set back.",
-                       FormatTime(time_));
-  if (wish.time || !wish.snapshot.empty() || now < time_ + kOldFromMs) return "";
-  return fmt::format("The archive ends {} ago by this machine's clock, and lacks any later writes.",
-                     FormatDuration(std::chrono::milliseconds(now - time_)));
+  std::string caveat(Explain(standing_));
+  const auto add = [&caveat](const std::string& sentence) { caveat += (caveat.empty() ? "" : " ") + sentence; };
+  if (repeated_) {
+    add(fmt::format("The clocks showed {} twice. This is the state from before they were set back.",
+                    FormatTime(time_)));
+  } else if (!wish.time && wish.snapshot.empty() && now >= time_ + kOldFromMs) {
+    add(fmt::format("The archive ends {} ago by this machine's clock, and lacks any later writes.",
+                    FormatDuration(std::chrono::milliseconds(now - time_))));
+  }
+  return caveat;
 }
 
 Route ArchivedState::RouteOf(ShardId shard) const {

@@ -2,11 +2,12 @@
 
 #include "archive/catalog.h"
 #include "archive/read/route.h"
+#include "archive/read/staleness.h"
 
 namespace tercet::archive {
 
 // Which state an operator asks for. By default it is the latest snapshot, or if there is none, the latest second.
-// Either is refused if the archive has later writes; see staleness.h.
+// Either is refused if the archive has later writes, or its cluster has been replaced; see staleness.h.
 struct Wish {
   std::string snapshot;
   bool by_time = false;
@@ -27,6 +28,8 @@ class ArchivedState {
 
   UnixMs time() const { return time_; }
   ClockEra era() const { return era_; }  // Zero for a snapshot.
+  // Known only if Find has chosen it from the archive's seconds or snapshots.
+  Standing standing() const { return standing_; }
   // What an operator who has made this wish may not expect of it, or nothing. `now` is by the reader's own clock.
   std::string Caveat(const Wish& wish, UnixMs now) const;
   // About when the last log object that it needs was written.
@@ -39,6 +42,7 @@ class ArchivedState {
   UnixMs time_ = 0;
   ClockEra era_ = 0;
   bool repeated_ = false;  // Some shard has a second of the same name in a later era.
+  Standing standing_ = Standing::kOpen;
   std::string snapshot_id_;
   std::optional<Snapshot> snapshot_;
   std::vector<BaseInfo> bases_;  // Of a second.

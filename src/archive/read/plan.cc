@@ -77,6 +77,7 @@ Result<std::vector<Plan>> PlanSome(const Repository& place, std::deque<Route>& r
 Result<> Replay(const Repository& place, const Plan& plan, ShardImage& image) {
   const BaseInfo& base = plan.route.base();
   const Route::Goal& goal = plan.route.goal();
+  image.PresumeStandby(std::ranges::any_of(plan.pieces, [](const Piece& piece) { return piece.section.end.standby; }));
   LogIndex applied = base.covered;
   Route route = plan.route;
   Result<> outcome;
@@ -86,8 +87,7 @@ Result<> Replay(const Repository& place, const Plan& plan, ShardImage& image) {
       if (!outcome || stored.index() <= applied) return outcome.has_value();
       applied = stored.index();
       if (applied > goal.index || (applied > base.chain.timed_after && SecondOf(stored) >= goal.second)) return false;
-      // A record keeps its batch once that is expanded, so only a copy is asked.
-      outcome = image.Apply(Record(stored).batch());
+      outcome = image.Apply(stored);
       return outcome.has_value();
     });
   };

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "archive/history.h"
 #include "base/settings.h"
 #include "store/key_search.h"
 #include "store/rows.h"
@@ -69,6 +70,13 @@ void ShardImage::BeginAfter(const Manifest& manifest) {
   time_ = manifest.logged();
 }
 
+Result<> ShardImage::Apply(const Record& record) {
+  if (const std::optional<Manifest> manifest = ManifestIn(record))
+    standby_ = manifest->restoration.standby() || manifest->restoration.filling();
+  // A record keeps its batch once that is expanded, so only a copy is asked.
+  return Apply(Record(record).batch());
+}
+
 Result<> ShardImage::Apply(std::string_view batch) {
   const auto on_stamp = [this](const ShardTime& stamp) { time_.RaiseTo(stamp); };
   if (!AppendSelected(buffer_, batch, selection_, on_stamp)) return Fail(UnknownWrites());
@@ -132,7 +140,7 @@ Result<> ShardImage::Walk(KeyRange range, bool keys_only, const std::function<Re
 }
 
 Result<> ShardImage::Scan(UnixMs now, const RowSink& sink) {
-  time_.RaiseTo({.wall = now});
+  if (!standby_) time_.RaiseTo({.wall = now});
   std::vector<Row> waiting;  // For their values.
   uint64_t waiting_bytes = 0;
   const auto pass_on = [&] {

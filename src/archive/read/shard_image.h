@@ -18,8 +18,11 @@ class ShardImage {
   static uint64_t BytesToLoad(const Base& base, const Selection& selection);
   // In place of Load, for the log alone.
   void BeginAfter(const Manifest& manifest);
+  // Whether the shard is a standby's, until a record says otherwise. A base does not tell.
+  void PresumeStandby(bool standby) { standby_ = standby; }
+  Result<> Apply(const Record& record);
   Result<> Apply(std::string_view batch);
-  // Values that have expired by `now` count as deleted.
+  // Values that have expired by `now` count as deleted. A standby's shard goes by its logged time instead.
   Result<> Scan(UnixMs now, const RowSink& sink);
   // These three give rows as they are stored, with every tombstone. The query is of keys.
   Result<> ScanAsStored(const RowSink& sink);
@@ -29,6 +32,8 @@ class ShardImage {
   // All that it holds as one run, with its tombstones. Null if that is nothing.
   Result<std::shared_ptr<const Run>> Join();
   const ShardTime& time() const { return time_; }
+  // The time of day, if the shard is a standby's, where that does not go by the clocks.
+  std::optional<UnixMs> held_at() const { return standby_ ? std::optional(time_.wall) : std::nullopt; }
   WriteOptions write_options() const;
 
  private:
@@ -50,6 +55,7 @@ class ShardImage {
   LogIndex covered_ = 0;
   uint64_t flushes_ = 0;
   ShardTime time_;
+  bool standby_ = false;
 };
 
 }  // namespace tercet::archive

@@ -21,6 +21,34 @@ bool GoesOnPast(const Catalog& catalog, const Snapshot::Shard& shard) {
 
 }  // namespace
 
+Result<Standing> StandingOf(const Repository& place, const Catalog& catalog) {
+  return place.ListFences().map([&catalog](const std::vector<std::string>& fences) {
+    const uint64_t take_overs = DigestOf(fences);
+    Standing standing = Standing::kOpen;
+    for (ShardId shard = 0; shard < catalog.shard_count(); ++shard) {
+      const Position& end = catalog.furthest(shard).end;
+      if ((take_overs != 0 && take_overs != end.overruled) || HasSwitched(fences, end.term)) return Standing::kReplaced;
+      if (end.demoted || end.standby)
+        standing = std::max(standing, end.demoted ? Standing::kDemoted : Standing::kStandby);
+    }
+    return standing;
+  });
+}
+
+std::string_view Explain(Standing standing) {
+  switch (standing) {
+    case Standing::kOpen:
+      break;
+    case Standing::kStandby:
+      return "The archive's cluster is a standby, so it takes no writes and may be far behind its source.";
+    case Standing::kDemoted:
+      return "The archive's cluster was demoted, so it takes no writes and lacks any that another site has taken.";
+    case Standing::kReplaced:
+      return "A standby has been promoted in place of the archive's cluster, which lacks all writes since.";
+  }
+  return "";
+}
+
 Result<> CheckEndsWith(const Catalog& catalog, const std::string& id, const Snapshot& snapshot) {
   const bool goes_on =
       std::ranges::any_of(snapshot.shards, [&](const Snapshot::Shard& shard) { return GoesOnPast(catalog, shard); });

@@ -7,6 +7,18 @@
 
 namespace tercet::archive {
 
+// What the archive's cluster is at the archive's end. A site that takes no writes goes on archiving seconds, so the
+// time of the latest tells nothing of this.
+enum class Standing : uint8_t {
+  kOpen,
+  kStandby,
+  kDemoted,
+  kReplaced,  // A standby's fence binds it.
+};
+Result<Standing> StandingOf(const Repository& place, const Catalog& catalog);
+// A sentence for the operator, or nothing if the cluster is open.
+std::string_view Explain(Standing standing);
+
 // Fails if the archive goes on past its latest snapshot, or may.
 Result<> CheckEndsWith(const Catalog& catalog, const std::string& id, const Snapshot& snapshot);
 

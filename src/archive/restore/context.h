@@ -17,6 +17,8 @@ struct Context {
   std::shared_ptr<const archive::Repository> place;
   std::shared_ptr<FileStore> scratch;
   Notice notice;
+  // A larger step of a follower goes in parts. With one more value, a request still fits a message.
+  size_t most_step_bytes = kMaxRequestBytes - kMaxValueBytes;
 };
 
 // Runs `work` on a worker, and again each second for a minute while its error may pass.

@@ -72,6 +72,7 @@ Result<LoadBatch> PackAsItIs(const archive::Repository& place, const archive::Pl
                          .source = base.info.shard,
                          .time = image.time()};
     load_batch.base = std::move(base);
+    load_batch.held_at = image.held_at();
     if (log) {
       load_batch.runs.push_back(log->info());
       load_batch.made.push_back(std::move(log));
@@ -100,6 +101,7 @@ Result<std::map<ShardId, LoadBatch>> Repack(const archive::Repository& place, co
   for (auto& [shard, packer] : packers) {
     Result<LoadBatch> load_batch = packer.Finish();
     if (!load_batch) return Fail(load_batch.error());
+    load_batch->held_at = image.held_at();
     batches.emplace(shard, std::move(*load_batch));
   }
   return batches;

@@ -14,7 +14,8 @@ struct LoadBatch {
   std::optional<archive::Base> base;
   Runs made;  // Keeps the files of the others in the scratch store, under the shard `source`.
   ShardId source = 0;
-  ShardTime time;  // By which the runs' versions are forgotten.
+  ShardTime time;                 // By which the runs' versions are forgotten.
+  std::optional<UnixMs> held_at;  // As in ShardImage.
 };
 
 // For a shard with the same slots: the base's runs as they are, and one with the net effect of the log. Blocks.

@@ -134,6 +134,8 @@ void Loader::Deliver(ShardId shard) {
   for (; !target.deliveries.empty(); target.deliveries.pop_front(), --target.batches_left) {
     const auto& [load_batch, job, next_run] = target.deliveries.front();
     if (next_run >= load_batch->runs.size()) {
+      target.time.wall = std::min(target.time.wall, load_batch->held_at.value_or(UINT64_MAX));
+      target.time.forgotten = std::min(target.time.forgotten, target.time.wall);
       target.time.RaiseTo({load_batch->time.measured, 0, std::min(load_batch->time.forgotten, target.time.wall)});
       jobs_under_way_ -= job.use_count() == 1 ? 1 : 0;
       continue;

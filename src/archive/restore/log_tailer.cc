@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "archive/read/staleness.h"
 #include "base/calendar.h"
 #include "cluster/source_lease.h"
 
@@ -54,7 +55,7 @@ LogTailer::LogTailer(const Context& context, const States& states, const std::ve
                      Callback<Result<Times>> done)
     : context_(context), done_(std::move(done)), ticker_(context.runtime, kTick, [this] { Tick(); }) {
   for (const ShardId shard : shards) targets_[shard] = {states[shard], states[shard].time.wall};
-  tail_ = std::make_shared<Tail>(context.place, states, shards);
+  tail_ = std::make_shared<Tail>(context.place, states, shards, context.most_step_bytes);
   Read();
 }
 
@@ -127,7 +128,10 @@ void LogTailer::OnNews(Tail::News news, const std::map<ShardId, Ask>& asks) {
   }
   // The fence that it had left would not bind the source in a new term.
   const bool same_term = news.demoted.empty() || std::exchange(term_, news.term) == news.term;
-  heeded_ = news.heeds_fences || news.demoted.size() == targets_.size();
+  const bool demoted = news.demoted.size() == targets_.size();
+  if (std::exchange(told_of_demotion_, demoted) != demoted && demoted)
+    context_.notice(std::string(Explain(archive::Standing::kDemoted)));
+  heeded_ = news.heeds_fences || demoted;
   const bool blocked = std::ranges::any_of(
       news.blocked, [&](ShardId shard) { return now - targets_.at(shard).advanced_at >= kConfirmsWithin; });
   for (const auto& [shard, ask] : asks) {
@@ -208,7 +212,8 @@ void LogTailer::Send(ShardId shard) {
   Target& target = targets_.at(shard);
   target.sending = !target.steps.empty();
   if (!target.sending) return;
-  context_.owners.Ask(target.steps.front(), life_.Bind([this, shard, &target](Result<ShardState> state) {
+  sending_bytes_ += target.steps.front().entries.size();
+  auto on_answer = [this, shard, &target](Result<ShardState> state) {
     if (!state) return End(Fail(state.error()));
     const Apply& step = target.steps.front();
     const Restoration& now = state->restoration;
@@ -222,10 +227,12 @@ void LogTailer::Send(ShardId shard) {
     target.answered_at = context_.runtime.Now();
     const bool was_full = queued_bytes_ >= kMostQueuedBytes;
     queued_bytes_ -= BytesOf(step);
+    sending_bytes_ -= step.entries.size();
     target.steps.pop_front();
     Send(shard);
     if (was_full) Read();
-  }));
+  };
+  context_.owners.Ask(target.steps.front(), life_.Bind(std::move(on_answer)), sending_bytes_);
 }
 
 void LogTailer::End(Result<Times> outcome) {

@@ -60,6 +60,8 @@ class LogTailer {
   std::map<std::string, Instant> fenced_at_;  // By the fence's path.
   std::string fence_trouble_;
   uint64_t queued_bytes_ = 0;
+  uint64_t sending_bytes_ = 0;  // Of those.
+  bool told_of_demotion_ = false;
   std::string trouble_;
   Ticker ticker_;
   Lifetime life_;

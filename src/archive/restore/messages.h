@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "cluster/archive_order.h"
 #include "cluster/cluster_map.h"
 #include "deep/common/restoration.h"
 
@@ -118,6 +119,9 @@ struct Shift {
 // while its time is at least `from` and below `to`, so a follower that wakes late changes nothing. models/follow.pml
 // checks this, and the following.
 //
+// Such a step shows whole or not at all. As a rule it is one request, and one record together with its time. One that
+// is too large for that comes in parts, and then an empty request. See Restoration::torn_after.
+//
 // For a take-over, a shard also gets the rest: the archived writes from `from` on, in seconds that have not ended in
 // all of its sources. That leaves its time alone, so a take-over that is given up has skipped nothing. No key may go
 // back then, or when the archive has grown. So a round takes only seconds or only a rest of one size, which its sender
@@ -137,6 +141,7 @@ struct Apply {
   uint64_t term = 0;      // The source's Restoration::term, if it is demoted.
   uint64_t lease_ms = 0;  // With kLeased: the longest of the shard's sources.
   uint64_t rest = 0;      // Unless zero, the entries are part of a rest of this many bytes, and `last` is false.
+  bool in_parts = false;  // With no entries, the step's parts have all committed.
 };
 
 // From a write node to a backup.
@@ -145,9 +150,11 @@ struct AskFences {
   struct Reply {
     std::optional<uint64_t> looked_ms_ago;  // The start of its last look at the place that succeeded.
     std::vector<std::string> fences;
-    bool blind = false;  // A later look has failed, or hangs.
+    bool blind = false;                 // A later look has failed, or hangs.
+    std::vector<ArchivedShard> shards;  // Those of the request that it ships.
   };
   uint64_t label_id = 0;
+  std::vector<ShardId> shards;  // Their owner waits until the archive has their round.
 };
 
 }  // namespace tercet::restore

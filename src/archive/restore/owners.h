@@ -24,14 +24,17 @@ class Owners {
   // Why requests are being repeated, if they are.
   std::string trouble() const;
 
-  // Gives the state of every shard. It must come before the other calls.
+  // Gives the state of every shard. It must come before the other calls, and so no shard changes before every owner has
+  // accepted the admin key.
   void Survey(Callback<Result<States>> done, Inspect inspect = {});
-  // Repeats `request` until it is answered, refused with kInvalid, or has failed for some minutes.
+  // Repeats `request` until it is answered, refused with kInvalid, or has failed for some minutes. It allows for a
+  // slow link that must first carry `bytes_on_the_way`, since a repeat would only add to those.
   template <class Request>
-  void Ask(Request request, Callback<Result<ShardState>> done) {
+  void Ask(Request request, Callback<Result<ShardState>> done, uint64_t bytes_on_the_way = 0) {
     const ShardId shard = request.shard;
-    auto send = [this, request = std::move(request)](NodeId owner, Callback<Result<ShardState>> answered) {
-      peers_.Call(owner, request, kAnswerTimeout, std::move(answered));
+    const Duration timeout = kAnswerTimeout + std::chrono::seconds(bytes_on_the_way / kLeastBytesPerSecond);
+    auto send = [this, request = std::move(request), timeout](NodeId owner, Callback<Result<ShardState>> answered) {
+      peers_.Call(owner, request, timeout, std::move(answered));
     };
     Try({shard, std::move(send), std::move(done)});
   }
@@ -47,6 +50,7 @@ class Owners {
 
  private:
   static constexpr Duration kAnswerTimeout = 3s;
+  static constexpr uint64_t kLeastBytesPerSecond = kMiB;
 
   struct Errand {
     ShardId shard = 0;

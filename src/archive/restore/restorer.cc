@@ -223,6 +223,8 @@ void Restorer::Begin(States states, const std::vector<ShardId>& unfilled, archiv
   if (moment.era() != 0 && !std::ranges::all_of(states, &ShardState::keeps_era))
     return End(Fail(Code::kInvalid,
                     "the source's clocks were set back, and the cluster needs `tercet upgrade` for the seconds since"));
+  if (order_.goal == Stage::kFollowing && moment.standing() == archive::Standing::kStandby)
+    return End(Fail(Code::kInvalid, kOfAStandby));
   // A second of another era than a shard's is later, whatever its time. FindRefill has seen to that.
   const auto comparable = [&](ShardId shard) {
     return Contains(unfilled, shard) && states[shard].restoration.origin.era == moment.era();
@@ -247,7 +249,8 @@ void Restorer::Begin(States states, const std::vector<ShardId>& unfilled, archiv
     const std::string caveat = resumes
                                    ? "An earlier command began with that, and the archive may have later states by now."
                                    : moment.Caveat(order_.wish, context_.runtime.WallClock() / 1ms);
-    if (!caveat.empty() && order_.goal != Stage::kFollowing) context_.notice(caveat);
+    const std::string told = order_.goal == Stage::kFollowing ? std::string(Explain(moment.standing())) : caveat;
+    if (!told.empty()) context_.notice(told);
   }
   std::vector<ShardId> shards = unfilled;
   std::erase_if(shards, [&](ShardId shard) { return Fills(states[shard], origin); });

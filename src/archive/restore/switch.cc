@@ -124,6 +124,11 @@ void Switch::Tell(const std::string& why) {
   notice_(why);
 }
 
+tl::unexpected<Error> Switch::Failure(Error error) const {
+  if (changed_) error.message += ". Some shards may have changed all the same: see `tercet status`";
+  return Fail(std::move(error));
+}
+
 void Switch::Wait(const std::string& why, Task again) {
   Tell(why);
   runtime_.After(kAskEvery, life_.Bind(std::move(again)));
@@ -194,7 +199,7 @@ Result<std::string> Switch::Awaited(const Promotion& promotion, const States& st
 
 void Switch::Promote(Promotion promotion, Callback<Result<std::string>> done) {
   auto decide = [this, promotion, done = std::move(done)](Result<States> states) mutable {
-    if (!states) return done(Fail(states.error()));
+    if (!states) return done(Failure(states.error()));
     if (promotion.aim == Aim::kSwitch && !changed_ && OpenedUnproven(*states)) {
       return done(Fail(Code::kInvalid,
                        "the cluster takes writes already, after a drill, a take-over or a plain restore, so it lacks "
@@ -232,7 +237,7 @@ void Switch::Promote(Promotion promotion, Callback<Result<std::string>> done) {
                      .proven = true};
     owners_.ShiftEach(std::move(*states), std::move(closed), open,
                       life_.Bind([this, promotion, done = std::move(done)](const Result<States>& shifted) mutable {
-                        shifted ? Promote(promotion, std::move(done)) : done(Fail(shifted.error()));
+                        shifted ? Promote(promotion, std::move(done)) : done(Failure(shifted.error()));
                       }));
   };
   owners_.Survey(life_.Bind(std::move(decide)), inspect_);
@@ -241,12 +246,13 @@ void Switch::Promote(Promotion promotion, Callback<Result<std::string>> done) {
 // It logs the change even where that has been done before, since the archive may be another by now.
 void Switch::Close(const Shift& shift, Callback<Result<Logged>> done) {
   owners_.Survey(life_.Bind([this, shift, done = std::move(done)](Result<States> states) mutable {
-    if (!states) return done(Fail(states.error()));
+    if (!states) return done(Failure(states.error()));
+    if (shift.recalls && !changed_ && ShardsWhere(*states, Demoted).empty()) return done(Logged());
     if (!ShardsWhere(*states, [](const auto& shard) { return shard.filling() || shard.standby(); }).empty())
       return done(Fail(Code::kInvalid, "the cluster is a standby or is being restored, and so takes no writes"));
     const UnixMs now = std::ranges::max(*states, {}, &ShardState::now).now;
     if (now == 0)
-      return done(Fail(Code::kUnavailable, "the cluster does not know the time, so its archive can't advance"));
+      return done(Failure({Code::kUnavailable, "the cluster does not know the time, so its archive can't advance"}));
     const bool again = std::exchange(changed_, true);
     std::vector<ShardId> due = ShardsWhere(*states, [&](const Restoration& shard) {
       if (shard.stage == Stage::kOpen) return !shift.recalls;
@@ -259,7 +265,7 @@ void Switch::Close(const Shift& shift, Callback<Result<Logged>> done) {
     }
     owners_.ShiftEach(std::move(*states), std::move(due), shift,
                       life_.Bind([this, shift, done = std::move(done)](const Result<States>& shifted) mutable {
-                        shifted ? Close(shift, std::move(done)) : done(Fail(shifted.error()));
+                        shifted ? Close(shift, std::move(done)) : done(Failure(shifted.error()));
                       }));
   }));
 }

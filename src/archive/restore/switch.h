@@ -20,7 +20,7 @@ class Switch {
     bool now = false;           // It waits for no follower. Not for kSwitch.
     bool switched_off = false;  // As in Inspect. A take-over that waits for no follower has no other proof.
   };
-  // `done` gets a report for the operator. For kSwitch, a demoted cluster's archive must have got its Recall.
+  // `done` gets a report for the operator. For kSwitch, a demoted cluster must have had its Recall.
   void Promote(Promotion promotion, Callback<Result<std::string>> done);
 
   // By this, status shows that the archive has got a change, and every write before it.
@@ -28,13 +28,15 @@ class Switch {
     uint64_t rounds = 0;  // The sum over all shards.
   };
   void Demote(Callback<Result<Logged>> done) { Close({.to = Stage::kDemoted}, std::move(done)); }
-  // Takes a demotion back, and leaves the cluster closed.
+  // Takes a demotion back, and leaves the cluster closed. It gives no rounds if no shard is demoted.
   void Recall(Callback<Result<Logged>> done) { Close({.to = Stage::kDemoted, .recalls = true}, std::move(done)); }
 
  private:
   void Close(const Shift& shift, Callback<Result<Logged>> done);
   // What the promotion has yet to wait for, if anything.
   Result<std::string> Awaited(const Promotion& promotion, const States& states);
+  // It says so if the cluster may be half way.
+  tl::unexpected<Error> Failure(Error error) const;
   // Now and then, it passes this on.
   void Tell(const std::string& why);
   void Wait(const std::string& why, Task again);

@@ -18,21 +18,21 @@ using archive::Piece;
 constexpr uint64_t kMostReadBytes = 32 * kMiB;
 constexpr uint64_t kMostWaitingBytes = 256 * kMiB;
 constexpr uint64_t kBytesForAPiece = 256;
+constexpr size_t kBytesForAKey = 256;  // An owner takes a request in one turn, in which keys cost more than their bytes.
 constexpr size_t kPartBytes = 512 * kKiB;
-// Only a slot that was written more than this in one second is split, so that a part fits a message.
-constexpr size_t kMostPartBytes = kMaxRequestBytes - kMaxValueBytes;
 // Two backups may ship a shard at once, and their objects may appear out of order.
 constexpr UnixMs kLookBackMs = 10 * kSecondMs;
 constexpr Duration kStuckAfter = 5s;
 // Until then the other shards may get their bases too, and all are loaded together.
 constexpr Duration kLoadsAloneAfter = 10s;
 
-// Parts that may each be applied twice, and that tear no transaction.
-std::vector<std::string> Split(std::string second) {
-  std::vector<std::string> parts(1);
-  if (second.size() <= kPartBytes) {
-    parts.front() = std::move(second);
-    return parts;
+// The requests for a step with these writes. Each may be applied twice. A slot stays in one part if it can, since a
+// standby without features::kWholeSteps shows each part as it comes.
+std::vector<Apply> RequestsFor(Apply step, std::string second, size_t most_bytes) {
+  const size_t part_bytes = std::min(kPartBytes, most_bytes);
+  if (second.size() <= part_bytes) {
+    step.entries = Bytes(std::move(second));
+    return {std::move(step)};
   }
   struct Write {
     Slot slot = 0;
@@ -48,20 +48,30 @@ std::vector<std::string> Split(std::string second) {
     return std::tuple(a.slot, a.key, b.whole.data()) < std::tuple(b.slot, b.key, a.whole.data());  // The newest first.
   });
   writes.erase(std::ranges::unique(writes, {}, &Write::key).begin(), writes.end());
+  size_t bytes = 0;
+  for (const Write& write : writes) bytes += write.whole.size() + kBytesForAKey;
+  step.in_parts = bytes > most_bytes;
+  std::vector<std::string> parts(1);
   Slot last = 0;
   for (const Write& write : writes) {
-    const bool same_slot = std::exchange(last, write.slot) == write.slot;
-    if (parts.back().size() >= (same_slot ? kMostPartBytes : kPartBytes)) parts.emplace_back();
+    const bool together = std::exchange(last, write.slot) == write.slot || !step.in_parts;
+    if (parts.back().size() >= (together ? most_bytes : part_bytes)) parts.emplace_back();
     parts.back() += write.whole;
   }
-  return parts;
+  if (step.in_parts) parts.emplace_back();
+  std::vector<Apply> requests(parts.size(), step);
+  for (size_t i = 0; i < parts.size(); ++i) {
+    requests[i].entries = Bytes(std::move(parts[i]));
+    requests[i].last = step.last && i + 1 == parts.size();
+  }
+  return requests;
 }
 
 }  // namespace
 
 Tail::Tail(std::shared_ptr<const archive::Repository> place, std::span<const ShardState> states,
-           std::span<const ShardId> shards)
-    : place_(std::move(place)), shard_count_(states.size()) {
+           std::span<const ShardId> shards, size_t most_step_bytes)
+    : place_(std::move(place)), shard_count_(states.size()), most_step_bytes_(most_step_bytes) {
   for (const ShardId shard : shards) {
     const UnixMs time = states[shard].time.wall;
     targets_[shard] = {states[shard].restoration.chains, time, {}, states[shard].restoration.round};
@@ -107,11 +117,8 @@ void Tail::WeighFences(std::vector<std::string> fences, uint64_t standby, News& 
   fences.erase(own.begin(), own.end());
   for (const auto& [shard, source] : sources_) {
     news.overruled |= digests.back() != digests.front() && source.overruled == digests.back();
-    const auto switched = [term = source.term](const std::string& path) {
-      return PromotionFence::Parse(path).term && PromotionFence::Parse(path).Binds(term);
-    };
     const bool taken_over = digests.front() != 0 && !Contains(digests, source.overruled);
-    if (!taken_over && std::ranges::none_of(fences, switched)) continue;
+    if (!taken_over && !archive::HasSwitched(fences, source.term)) continue;
     news.demoted.clear();
     news.rival = true;
     news.trouble = "another standby has been promoted";
@@ -243,6 +250,9 @@ Result<bool> Tail::TakeObject(const Object& object, const Sections& sections) {
                             piece.section.end.index <= source.route->reached());
     } else if (piece.section.end.second < source.wanted_from) {
       taken = TakePiece(source, piece, {});
+    } else if (piece.section.end.standby) {
+      source.route.reset();
+      continue;
     } else if (sections) {
       const auto at =
           std::ranges::find(object.read, piece.section.shard, [](const Piece& each) { return each.section.shard; });
@@ -310,9 +320,8 @@ void Tail::CutSteps(ShardId shard, Target& target, News& news) {
   while (!target.seconds.empty() && target.seconds.begin()->first < ended) {
     auto second = target.seconds.extract(target.seconds.begin());
     const UnixMs from = std::exchange(target.time, second.key() + kSecondMs);
-    for (std::string& part : Split(std::move(second.mapped())))
-      news.steps.push_back({.shard = shard, .from = from, .to = target.time, .entries = Bytes(std::move(part))});
-    news.steps.back().last = true;
+    const Apply step{.shard = shard, .from = from, .to = target.time, .last = true};
+    std::ranges::move(RequestsFor(step, std::move(second.mapped()), most_step_bytes_), std::back_inserter(news.steps));
   }
   if (ended > target.time)
     news.steps.push_back({.shard = shard, .from = std::exchange(target.time, ended), .to = ended, .last = true});
@@ -346,10 +355,7 @@ std::vector<Apply> Tail::RestOf(ShardId shard) const {
   const Target& target = targets_.at(shard);
   std::string all;
   for (const auto& [second, writes] : target.seconds) all += writes;
-  std::vector<Apply> parts;
-  for (std::string& part : Split(std::move(all)))
-    parts.emplace_back(target.Rest(shard)).entries = Bytes(std::move(part));
-  return parts;
+  return RequestsFor(target.Rest(shard), std::move(all), most_step_bytes_);
 }
 
 std::optional<RestorePoint> Tail::LatestBeside(ShardId source, const Catalog& catalog) const {
@@ -372,6 +378,7 @@ Result<> Tail::LookIntoStuck(Instant now, News& news) {
   next_look_ = now + kStuckAfter;
   for (const ShardId shard : stuck) {
     Source& source = sources_.at(shard);
+    if (catalog->furthest(shard).end.standby) return Fail(Code::kInvalid, kOfAStandby);
     const RestorePoint reached{source.era, std::max(source.second, source.wanted_from)};
     const auto follows = [&](std::optional<RestorePoint> point) {
       return point && catalog->Follows(shard, *point, reached);

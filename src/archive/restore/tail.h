@@ -19,12 +19,17 @@ struct Stranded {
 };
 using Times = std::map<ShardId, Stranded>;
 
+// A standby's seconds are named by its clocks, while its keys expire by its source's time. A following shard has one
+// time for both, so to it those seconds are a hole.
+inline constexpr const char* kOfAStandby =
+    "the archive is that of a standby, and can be followed only once that is promoted: follow its source's instead";
+
 // Reads an archive's log as it grows, and turns each second that has ended into requests for a standby's shards.
 // Calls block, and come from one thread at a time.
 class Tail {
  public:
   Tail(std::shared_ptr<const archive::Repository> place, std::span<const ShardState> states,
-       std::span<const ShardId> shards);
+       std::span<const ShardId> shards, size_t most_step_bytes);
 
   // What a take-over needs to know of the sources of one shard of the standby.
   struct Ending {
@@ -112,6 +117,7 @@ class Tail {
 
   const std::shared_ptr<const archive::Repository> place_;
   const size_t shard_count_;
+  const size_t most_step_bytes_;  // As in Context.
   std::map<ShardId, Source> sources_;
   std::map<ShardId, Target> targets_;
   bool routed_ = false;

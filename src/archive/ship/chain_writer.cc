@@ -53,6 +53,7 @@ bool ChainWriter::Take(const Record& record) {
     // A restore has changed the shard in a way that the log does not hold.
     if (manifest->restoration.loaded > chain_.after) return false;
     taken_.demoted = manifest->restoration.gave_way();
+    taken_.standby = manifest->restoration.standby();
     taken_.round = manifest->restoration.round;
     taken_.term = manifest->restoration.term;
     taken_.overruled = DigestOf(manifest->restoration.overruled);

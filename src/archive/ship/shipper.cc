@@ -39,7 +39,13 @@ std::string ForeignHistory(const std::string& place, ShardId shard) {
 Archiver::Archiver(ShipperParts parts) : parts_(std::move(parts)) {
   using restore::AskFences;
   parts_.peers.Serve<AskFences>(life_.Bind([this](const Process&, const AskFences& ask, Responder<AskFences> respond) {
-    respond(shipper_ && shipper_->label().id == ask.label_id ? shipper_->fences().Answer() : AskFences::Reply());
+    if (!shipper_ || shipper_->label().id != ask.label_id) return respond(AskFences::Reply());
+    AskFences::Reply reply = shipper_->fences().Answer();
+    ArchiveReport report;
+    if (!ask.shards.empty()) shipper_->Describe(report);
+    const auto asked = [&](const ArchivedShard& shard) { return !report.foreign && Contains(ask.shards, shard.shard); };
+    std::ranges::copy_if(report.shards, std::back_inserter(reply.shards), asked);
+    respond(std::move(reply));
   }));
   parts_.peers.Serve<CheckShare>(life_.Bind([this](const Process&, CheckShare share, Responder<CheckShare> respond) {
     if (shipper_ && shipper_->run() == share.run) return shipper_->OnAsk(std::move(share), std::move(respond));

@@ -12,7 +12,11 @@ namespace tercet::control {
 RestoreView::RestoreView(const StatusInput& status_input) {
   for (const Shard& shard : status_input.shards.all()) {
     lease_lapsed_ |= shard.serving() != nullptr && shard.serving()->source_lease_lapsed;
-    if (!shard.of_active || shard.of_active->report.closure == Closure::kNone) continue;
+    if (!shard.of_active) continue;
+    if (shard.of_active->report.closure == Closure::kNone) {
+      open_ += shard.serving() != nullptr ? 1 : 0;
+      continue;
+    }
     ++counts_[shard.of_active->report.closure];
     lag_ms_ = std::max(lag_ms_, shard.of_active->report.behind_ms);
     fenced_ |= shard.of_active->report.fenced;
@@ -30,6 +34,12 @@ std::optional<Trouble> RestoreView::Complaint() const {
     return Trouble{"restore", "shards", "taken-over", Trouble::Gravity::kBlocking,
                    "A standby has taken over, so this cluster takes no writes. It may have writes that the standby "
                    "lacks: save them with `tercet export`."};
+  }
+  if (open_ > 0 && !counts_.empty()) {
+    return Trouble{"restore", "shards", "half-switched", Trouble::Gravity::kBlocking,
+                   fmt::format("Only {} of the shards take writes, since `tercet demote` or `tercet promote` has not "
+                               "finished. If it has stopped, run one of them again.",
+                               open_)};
   }
   if (lease_lapsed_) {
     return Trouble{"restore", "shards", "source-lease", Trouble::Gravity::kBlocking,

@@ -17,6 +17,7 @@ class RestoreView {
   size_t count(Closure closure) const { return counts_.contains(closure) ? counts_.at(closure) : 0; }
 
   std::map<Closure, size_t> counts_;
+  size_t open_ = 0;  // Those that serve, and are not among `counts_`.
   uint64_t lag_ms_ = 0;
   bool fenced_ = false;
   bool lease_lapsed_ = false;

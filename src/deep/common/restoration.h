@@ -66,10 +66,16 @@ struct Restoration {
   // While it follows. See restore::Apply.
   uint64_t rest = 0;       // Unless zero, this round takes only a rest of this many bytes.
   UnixMs ahead_until = 0;  // It may have some of the writes between its time and this.
+  // Unless zero, it has only some parts of a step, and serves no reads. Its runs up to here are from before the step,
+  // and stay unmerged, so that it can go back to them. Requires features::kWholeSteps.
+  LogIndex torn_after = 0;
 
   bool filling() const { return stage == Stage::kLoading || stage == Stage::kLoaded; }
   bool refilling() const { return old_upto != 0; }
-  bool IsOld(const RunInfo& run) const { return refilling() && run.upto <= old_upto; }
+  bool torn() const { return torn_after != 0; }
+  bool IsOld(const RunInfo& run) const {
+    return (refilling() && run.upto <= old_upto) || (torn() && run.upto <= torn_after);
+  }
   bool BeganOtherThan(const std::string& path) const { return stage == Stage::kLoading && runs > 0 && base != path; }
   bool standby() const { return stage == Stage::kStandby || stage == Stage::kFollowing; }
   bool gave_way() const { return stage == Stage::kDemoted && !recalled; }

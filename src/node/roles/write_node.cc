@@ -289,15 +289,11 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
     return shard >= map.shards.size() || OwnedElsewhere(map, shard, node_.peers.self().node) ? nullptr : &Of(shard);
   }
 
-  // Any other request is an order, and needs an admin key.
-  static bool OnlyLooks(const auto& /*request*/) { return false; }
-  static bool OnlyLooks(const restore::Inspect& request) { return request.ask == 0; }
-
+  // Even a request that only looks needs an admin key, so that a command learns of every refusal before it acts.
   template <class... Requests>
   void ServeAtDesk() {
     const auto serve = [this](const Process& from, const auto& request, RestoreDesk::Done respond) {
-      const bool looks = OnlyLooks(request);
-      if (const Result<> may = looks ? Result<>() : node_.peers.CheckAdmin(); !may) return respond(Fail(may.error()));
+      if (const Result<> may = node_.peers.CheckAdmin(); !may) return respond(Fail(may.error()));
       OwnedShard* owned = Route(request.shard);
       owned != nullptr ? owned->restore_desk().Handle(from.node, request, std::move(respond))
                        : respond(Fail(NotHere()));

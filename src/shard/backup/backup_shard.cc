@@ -50,7 +50,9 @@ void BackupShard::StartTop() {
 std::optional<Manifest> BackupShard::WholeManifest() const {
   std::optional<Manifest> whole = Covered() ? holder_.LastWholeManifest(shard_) : std::nullopt;
   const Manifest* latest = holder_.FindManifest(shard_);
-  if (whole && latest != nullptr && latest->erasure.cut <= whole->covered) whole->erasure = latest->erasure;
+  if (!whole || latest == nullptr) return whole;
+  if (latest->restoration.torn() || whole->covered < latest->restoration.loaded) return std::nullopt;
+  if (latest->erasure.cut <= whole->covered) whole->erasure = latest->erasure;
   return whole;
 }
 
@@ -59,8 +61,8 @@ void BackupShard::NoteManifest(const Manifest& manifest) {
   const Restoration& restoration = manifest.restoration;
   if (manifest.version < noted_version_) return;
   noted_version_ = manifest.version;
-  filling_ = restoration.filling() || EmptiedAndClosed(manifest);
-  round_ = restoration.round;
+  filling_ = restoration.filling() || restoration.torn() || EmptiedAndClosed(manifest);
+  contents_ = {restoration.round, restoration.loaded};
   may_load_ = filling_ || restoration.standby() || manifest.runs.empty();
   top_->top().NoteLoaded(restoration.loaded, manifest.Stamp());
   top_->top().NoteSetBack(restoration.set_back_at);
@@ -153,8 +155,8 @@ void BackupShard::ReadAt(LogIndex position, Query query, AnswerCallback done) {
 template <class T>
 Callback<Result<T>> BackupShard::UnlessLoading(Callback<Result<T>> done) {
   if (!may_load_) return done;
-  return life_.Bind([this, round = round_, done = std::move(done)](Result<T> result) mutable {
-    done(filling_ || round != round_ ? Fail(Moved()) : std::move(result));
+  return life_.Bind([this, contents = contents_, done = std::move(done)](Result<T> result) mutable {
+    done(filling_ || contents != contents_ ? Fail(Moved()) : std::move(result));
   });
 }
 
@@ -206,6 +208,9 @@ void BackupShard::OnNewEpoch() {
 void BackupShard::OnTreeChanged() {
   const std::optional<LogIndex> covered = Covered();
   if (!covered) return;
+  // The files of a step's first parts may be here before the record which says that the step is torn.
+  if (const Manifest* latest = may_load_ ? holder_.FindManifest(shard_) : nullptr; latest && latest->restoration.torn())
+    NoteManifest(*latest);
   top_->top().Forget(*covered);
   top_->SetBeneath({*covered, holder_.TimeCovered(shard_)});
 }

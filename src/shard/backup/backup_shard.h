@@ -49,7 +49,7 @@ class BackupShard final : ReadStage::Shard, ReadQueue::Host {
   // Call it before destroying this object, unless the node is ending.
   void Redirect();
 
-  // The newest of the shard's present history whose files are all here.
+  // The newest of the shard's present history whose files are all here, unless it may have part of a standby's step.
   // It names the last purge whose cut it covers.
   std::optional<Manifest> WholeManifest() const;
   uint64_t TakeWriteCount() { return top_->TakeWriteCount(); }
@@ -110,7 +110,7 @@ class BackupShard final : ReadStage::Shard, ReadQueue::Host {
   bool may_load_ = true;  // A restore may yet change the deep levels.
   // These three are from the log's last manifest, while that is so.
   bool filling_ = false;
-  uint64_t round_ = 0;
+  std::pair<uint64_t, LogIndex> contents_;  // Restoration::round and `loaded`.
   uint64_t noted_version_ = 0;
   std::optional<Proof> proof_;
   Instant last_asked_;

@@ -162,12 +162,15 @@ bool OwnedShard::StampIfPast(const ShardTime& due) {
 // A read that meets a deadline that only may have passed is tried again.
 ShardTime OwnedShard::OwnersTime(const Answer& /*answer*/) {
   ShardTime now = clock_.Read();
-  now.wall = std::max(now.wall, context_.node.clock.UnsureUpTo());
+  now.wall = std::max({now.wall, context_.node.clock.UnsureUpTo(), restore_desk_.unsure_up_to()});
   return now;
 }
 
 void OwnedShard::LogTime(const ShardTime& due, Callback<Result<bool>> done) {
   if (!queue_.ready()) return done(Fail(Code::kUnavailable, batches_.WhyStalled().message));
+  if (HasPassed(due.wall, restore_desk_.unsure_up_to()))
+    return done(
+        Fail(Code::kUnavailable, "this standby can't tell whether the key expired in its source's last second"));
   if (HasPassed(due.wall, context_.node.clock.UnsureUpTo())) {
     // That doubt may last for hours, so the next try must be refused only for deadlines that lie within it.
     if (context_.node.clock.MayHaveSlewed() > 0s) StampIfPast(due);

@@ -91,7 +91,7 @@ void RestoreDesk::OnManifest(const Manifest& manifest, Top& top) {
   top.NoteSetBack(committed_.set_back_at);
   if (before.set_back_at != committed_.set_back_at) batches_.ForgetTimeOfDay();
   if (owner_ != nullptr && before == committed_) return;
-  const bool fills = before.filling() || committed_.filling();
+  const bool fills = before.filling() || committed_.filling() || before.torn();
   if (fills) context_.scans.ForgetKeys(shard_);  // Loaded runs bring keys that no write tells of.
   if (owner_ != nullptr && fills) {
     // None of what this epoch has learnt of the shard's versions and times still holds.
@@ -106,6 +106,9 @@ void RestoreDesk::OnManifest(const Manifest& manifest, Top& top) {
 
 Error RestoreDesk::RefusalOfReads() const {
   if (filling_) return Loading();
+  if (committed_.torn())
+    return {Code::kUnavailable,
+            "this standby has only part of a large second, until `tercet restore --follow` goes on"};
   return {Code::kLoading, "a salvage has emptied this shard, and it waits for `tercet restore` or `tercet promote`"};
 }
 
@@ -172,6 +175,9 @@ Result<> RestoreDesk::CheckCallOff(const restore::Shift& shift) {
         "the archive has been stopped or moved since the demotion, so a standby can't learn that the switch is off");
   if (shift.recalls) return {};
   if (!committed_.recalled) return Fail(Code::kInvalid, "the cluster has just been demoted: run the command again");
+  if (features::kArchivedRecalls.In(context_.node.control.version()) &&
+      !context_.fences.IsArchived(shard_, committed_.round))
+    return Fail(Code::kUnavailable, "the archive does not say yet that the switch is off");
   reopening_since_ = reopening_since_.value_or(context_.node.runtime.Now());
   if (context_.fences.LookedAfter(*reopening_since_)) return {};
   return Fail(Code::kUnavailable, "no backup has looked yet whether a standby has been promoted");
@@ -237,6 +243,16 @@ Manifest RestoreDesk::Retaining(const std::function<bool(const RunInfo&)>& stays
   return next;
 }
 
+// So that all that any top holds lies at or before `loaded`. Only a following shard has any writes to keep.
+Result<> RestoreDesk::EmptyTop() {
+  batches_.Flush();
+  if (leader().last() != leader().commit()) return Busy();
+  Top& top = *source_.CurrentTop();
+  if (committed_.stage != Stage::kFollowing || top.empty()) return {};
+  HandOverEarly(context_.node.runtime, top, HandOffReason::kRestore);
+  return owner_->offer_lacks_room() ? Fail(NoRoom()) : Busy();
+}
+
 bool RestoreDesk::LostSome() const {
   const Manifest& latest = owner_->latest();
   return !latest.salvaged_whole && !latest.descent().Includes(committed_.begun_in);
@@ -266,14 +282,9 @@ Result<> RestoreDesk::Take(NodeId /*from*/, const restore::Begin& begin) {
   if (begin.round != committed_.round || !replaceable) return {};
   const bool falls = top.time().wall > begin.origin.time;
   if (falls && !begin.sets_back) return Fail(Code::kInvalid, "the cluster has reached a later time already");
-  // So that all that any top holds lies at or before `loaded`.
-  batches_.Flush();
-  if (leader().last() != leader().commit()) return Busy();
+  if (committed_.torn()) return DropParts();
+  if (Result<> emptied = EmptyTop(); !emptied) return emptied;
   const bool follows = committed_.stage == Stage::kFollowing;
-  if (follows && !top.empty()) {
-    HandOverEarly(context_.node.runtime, top, HandOffReason::kRestore);
-    return owner_->offer_lacks_room() ? Fail(NoRoom()) : Busy();
-  }
   Manifest next = Retaining([&](const RunInfo& run) { return follows || committed_.IsOld(run); });
   next.RaiseTimeTo(top.time());
   next.erasure = {};  // A purge that is under way begins again on the new runs.
@@ -336,6 +347,7 @@ Result<> RestoreDesk::Take(NodeId /*from*/, const restore::Shift& shift) {
     EndRefill(shift);
     return {};
   }
+  if (committed_.torn()) return DropParts();
   if (owner_->loading()) return Busy();
   const bool reopens = committed_.stage == Stage::kDemoted && (shift.to == Stage::kOpen || shift.recalls);
   if (reopens && !shift.takes_over) {
@@ -397,16 +409,45 @@ Result<> RestoreDesk::Take(NodeId /*from*/, const restore::Apply& apply) {
   }
   if (reached < apply.from || reached >= apply.to) return {};
   if (apply.rest != 0 ? reached != apply.from : apply.to < committed_.ahead_until) return {};
+  if (committed_.torn() && (!apply.in_parts || apply.rest != committed_.rest)) return DropParts();
   if (apply.rest != committed_.rest) {
     SetRest(apply);
     return {};
   }
+  if (committed_.torn() && apply.entries.empty()) return KeepParts(apply);
+  if (!committed_.torn() && apply.in_parts && !apply.entries.empty() &&
+      features::kWholeSteps.In(context_.node.control.version()))
+    return BeginParts().and_then([]() -> Result<> { return Busy(); });
   if (const bool spent = queue_.members_spent(); !context_.budget.Admits(false, spent))
     return Fail(Code::kOverloaded, RefusalFor(context_.budget.Limit(false, spent)).message);
-  return Enter(apply.entries.view()).map([&] {
-    if (!apply.last) return;
-    clock_.NoteWall(apply.to);
-    batches_.Stamp({.wall = apply.to});
+  return Enter(apply);
+}
+
+Result<> RestoreDesk::BeginParts() {
+  return EmptyTop().map([this] {
+    Manifest next = Retaining([](const RunInfo&) { return true; });
+    next.RaiseTimeTo(source_.CurrentTop()->time());
+    next.restoration.torn_after = next.covered;
+    owner_->Restate(std::move(next));
+  });
+}
+
+Result<> RestoreDesk::KeepParts(const restore::Apply& apply) {
+  return EmptyTop().map([&] {
+    Manifest next = Retaining([](const RunInfo&) { return true; });
+    next.RaiseTimeTo(source_.CurrentTop()->time());
+    if (apply.last) next.RaiseTimeTo({.wall = apply.to});
+    next.restoration.torn_after = 0;
+    owner_->Restate(std::move(next));
+  });
+}
+
+Result<> RestoreDesk::DropParts() {
+  return EmptyTop().map([this] {
+    Manifest next = Retaining([this](const RunInfo& run) { return committed_.IsOld(run); });
+    next.RaiseTimeTo(source_.CurrentTop()->time());
+    next.restoration.torn_after = 0;
+    SetStage(std::move(next), Stage::kFollowing);
   });
 }
 
@@ -418,7 +459,8 @@ void RestoreDesk::SetRest(const restore::Apply& apply) {
 }
 
 // The source measured its own time, so a deleted key's version gets its whole life again here.
-Result<> RestoreDesk::Enter(std::string_view entries) {
+Result<> RestoreDesk::Enter(const restore::Apply& apply) {
+  const std::string_view entries = apply.entries.view();
   clock_.Start(source_.CurrentTop()->time());
   Buffer batch;
   const char* start = entries.data();
@@ -434,6 +476,11 @@ Result<> RestoreDesk::Enter(std::string_view entries) {
   const auto on_stamp = [&sound](const ShardTime&) { sound = false; };
   if (!TryVisitBatch(entries, on_stamp, on_entry) || !sound)
     return Fail(Code::kInvalid, "the archive has writes of a kind that the cluster does not know; upgrade it");
+  // The time comes first, since large entries close their batch at once.
+  if (apply.last) {
+    clock_.NoteWall(apply.to);
+    batches_.Stamp({.wall = apply.to});
+  }
   if (batch.empty()) return {};
   context_.tops.versions().Note(batch.view());
   context_.open.Enter(shard_, OpenBatches::kNoTicket, batch.view());

@@ -28,8 +28,13 @@ class RestoreDesk {
 
   // Whether it must answer no read, and log no stamp.
   bool filling() const { return filling_; }
-  bool refuses_reads() const { return filling_ || emptied_; }
+  bool refuses_reads() const { return filling_ || emptied_ || committed_.torn(); }
   Error RefusalOfReads() const;
+  // A rest brings writes from after the shard's time, so a deadline up to here may have passed before them.
+  // Zero if it has no such writes.
+  UnixMs unsure_up_to() const {
+    return committed_.standby() && committed_.ahead_until > clock_.Wall() ? committed_.ahead_until : 0;
+  }
 
   template <class Request>
   void Handle(NodeId from, const Request& request, Done done) {
@@ -74,9 +79,17 @@ class RestoreDesk {
   Result<> CheckCallOff(const restore::Shift& shift);
   void EndRefill(const restore::Shift& shift);
   void SetGates(const Restoration& restoration);
+  // Succeeds once all that the shard has lies in its manifest's runs.
+  Result<> EmptyTop();
+  // These three change Restoration::torn_after. The second shows the step, which `apply` ends. The third goes back to
+  // what the shard had before, in a new round, so that no follower counts on the parts that it has sent.
+  Result<> BeginParts();
+  Result<> KeepParts(const restore::Apply& apply);
+  Result<> DropParts();
   // Begins a round for what the request carries: a rest of another size, or seconds again.
   void SetRest(const restore::Apply& apply);
-  Result<> Enter(std::string_view entries);
+  // Makes one record of its entries and its time.
+  Result<> Enter(const restore::Apply& apply);
   void Answer(Done done, bool awaits_load);
   void AnswerWaiters();
   void Confirm(Done done);

@@ -27,8 +27,15 @@ bool SiteFences::NoteHeld() {
 
 bool SiteFences::wants_contact() const { return node_.runtime.Now() - contact_at_ > 2 * kAskEvery; }
 
+bool SiteFences::IsArchived(ShardId shard, uint64_t round) {
+  if (archived_rounds_[shard] >= round) return true;
+  awaited_.insert(shard);
+  return false;
+}
+
 void SiteFences::SetLease(ShardId shard, std::optional<SourceLease> logged) {
   logged_leases_.erase(shard);
+  archived_rounds_.erase(shard);
   if (logged && logged->obeyed_ms != 0) logged_leases_[shard] = *logged;
   // A lease that gets longer can wait for the next tick.
   if (logged) lease_ = std::chrono::milliseconds(ShorterLease(lease_ / 1ms, lease_order_.Binding(*logged)));
@@ -71,9 +78,11 @@ void SiteFences::Tick() {
   if (unsure_ && gives_up_at_ && now >= *gives_up_at_) Settle();
   if (!Watched() || (!unsure_ && now < next_ask_)) return;
   next_ask_ = now + kAskEvery;
+  const restore::AskFences ask{label_id_, {awaited_.begin(), awaited_.end()}};
+  awaited_.clear();
   for (const auto& [id, info] : node_.map().nodes) {
     if (info.role != Role::kBackup) continue;
-    node_.peers.Call(id, restore::AskFences{label_id_}, kAnswerTimeout,
+    node_.peers.Call(id, ask, kAnswerTimeout,
                      life_.Bind([this, asked = AskedAt::Now(node_.runtime),
                                  label_id = label_id_](const Result<restore::AskFences::Reply>& reply) {
                        if (reply && label_id == label_id_) OnAnswer(asked, *reply);
@@ -88,6 +97,10 @@ void SiteFences::OnAnswer(AskedAt asked, const restore::AskFences::Reply& reply)
     if (found_.empty()) look_before_fences_ = look_;
     found_.push_back(fence);
     on_change_();
+  }
+  for (const ArchivedShard& shard : reply.shards) {
+    if (const auto known = archived_rounds_.find(shard.shard); known != archived_rounds_.end())
+      known->second = std::max(known->second, shard.round);
   }
   if (reply.looked_ms_ago) {
     const Duration ago = std::chrono::milliseconds(std::min<uint64_t>(*reply.looked_ms_ago, kLongestSourceLease / 1ms));

@@ -20,6 +20,8 @@ class SiteFences {
   const std::vector<std::string>& found() const { return found_; }
   // It knows of every fence that was there at this time.
   bool LookedAfter(Instant time) const { return look_ && look_->boot > time; }
+  // Whether a backup has said that the place has this Restoration::round of the shard. If not, they are asked again.
+  bool IsArchived(ShardId shard, uint64_t round);
   // After a start or a pause of the process, or a time out of touch with its site, writes wait for a first look, unless
   // no backup can make one.
   bool HoldsWrites() { return unsure_ && NoteHeld(); }
@@ -59,6 +61,8 @@ class SiteFences {
   uint64_t label_id_ = 0;        // in the place with this label.
   std::optional<AskedAt> look_before_fences_;
   std::set<ShardId> fenced_;
+  std::map<ShardId, uint64_t> archived_rounds_;  // Of the shards that it has been asked about, in their present epoch.
+  std::set<ShardId> awaited_;                    // Since the backups were last asked.
   LeaseOrder lease_order_;
   Instant lease_order_heard_at_;
   std::map<ShardId, SourceLease> logged_leases_;

@@ -26,14 +26,16 @@ Tool::Tool(Cluster& cluster)
       runtime_(host_.Boot()),
       owners_(runtime_, WriteNodes(cluster), kSecret) {}
 
-Tool& Tool::Restore(restore::Restorer::Order order) {
+Tool& Tool::Restore(restore::Restorer::Order order, std::optional<size_t> most_step_bytes) {
   const auto place = archive::Repository::Open(runtime_.OpenPlace(kPlace), kPlace);
   if (!place) {
     outcome_ = Fail(place.error());
     return *this;
   }
   const auto scratch = FileStore::Open(runtime_, "scratch", FileStore::Kind::kScratch, MakeBlockCache(kMiB)).value();
-  restorer_.emplace(restore::Context{runtime_, owners_, *place, scratch, notice_}, std::move(order),
+  restore::Context context{runtime_, owners_, *place, scratch, notice_};
+  context.most_step_bytes = most_step_bytes.value_or(context.most_step_bytes);
+  restorer_.emplace(std::move(context), std::move(order),
                     [this](Result<std::string> outcome) { outcome_ = std::move(outcome); });
   return *this;
 }

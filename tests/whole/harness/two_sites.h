@@ -14,7 +14,7 @@ class Tool {
   explicit Tool(Cluster& cluster);
   ~Tool() { host_.Kill(); }
 
-  Tool& Restore(restore::Restorer::Order order);
+  Tool& Restore(restore::Restorer::Order order, std::optional<size_t> most_step_bytes = std::nullopt);
   Tool& Promote(restore::Switch::Promotion promotion = {});
   // With `now`, the operator also says that the other site is switched off.
   Tool& TakeOver(bool now = false) { return Promote({restore::Switch::Aim::kTakeOver, now, now}); }
@@ -23,7 +23,12 @@ class Tool {
   Tool& Demote();
   Tool& Recall();
 
+  Result<restore::States> Survey() {
+    return cluster_.Await<restore::States>([this](auto done) { owners_.Survey(std::move(done)); });
+  }
+
   sim::Host& host() { return host_; }
+  restore::Owners& owners() { return owners_; }
   const std::string& output() const { return output_; }
   bool ended() const { return outcome_.has_value(); }
   Result<std::string> Await(Duration limit = 2min);
