@@ -18,7 +18,7 @@ class SiteOrders : public testing::TestWithParam<const char*>, protected TwoSite
       for (const std::string& name : site->Nodes(Role::kWrite)) {
         const std::string admins = first.admins + (name == GetParam() ? "" : second.admins);
         site->programs[name].start_node = [admins](Runtime& runtime, NodeOptions options) {
-          options.sources.admins = [admins] { return admins; };
+          options.sources.admins = [admins] { return Result<std::string>(admins); };
           return Node::Start(runtime, std::move(options));
         };
         ASSERT_TRUE(Succeeded(site->Start(name)));
