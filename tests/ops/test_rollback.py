@@ -143,6 +143,12 @@ CASES: dict[str, tuple[Any, ...]] = {
     "versioned creation": ([], [BAD_7], [], "back", None, -2, b"7"),
     "versioned deletion": ([OLD_5], [("DELIFNEWER", 7)], [], "back", b"old", -1, b"7"),
     "redelivered": ([OLD_5], [BAD_7], [BAD_7], "back", b"old", -1, b"7"),
+    "lost its version": ([OLD_5], [BAD], [], "back", b"old", -1, b"5"),
+    "lost only its version": ([OLD_5], [OLD], [], "back", b"old", -1, b"5"),
+    "lost its version and deadline": ([(*OLD_5, "PXAT", LATER)], [BAD, DEL], [], "back", b"old", LATER, b"5"),
+    "lost a deletion's version": ([("DELIFNEWER", 5)], [BAD], [], "back", None, -2, b"5"),
+    "got a lower version": ([OLD_5], [BAD, (*BAD, "IFNEWER", 3)], [], "back", b"old", -1, b"5"),
+    "lost its version again": ([OLD_5], [OLD], [OLD], "left", b"old", -1, None),
     "lost its deadline": ([(*OLD, "PXAT", LATER)], [BAD], [], "back", b"old", LATER, None),
     "got a deadline": ([OLD], [("PEXPIREAT", LATER)], [], "back", b"old", -1, None),
     "expired by mistake": ([OLD], [("PEXPIREAT", SOON)], [], "back", b"old", -1, None),
@@ -162,6 +168,10 @@ CASES: dict[str, tuple[Any, ...]] = {
     "unlinked again": ([OLD_5], [DEL], [("UNLINK",)], "left", None, -2, b"5"),
     "taken again": ([OLD], [DEL], [("GETDEL",)], "left", None, -2, None),
     "expired again": ([OLD], [DEL], [(*BAD, "PXAT", 1)], "left", None, -2, None),
+    "expired by a span": ([OLD], [DEL], [("EXPIRE", 0)], "left", None, -2, None),
+    "expired by a time": ([OLD], [DEL], [("PEXPIREAT", SOON, "NX")], "left", None, -2, None),
+    "taken and expired": ([OLD], [DEL], [("GETEX", "PXAT", 1)], "left", None, -2, None),
+    "not expired": ([OLD], [DEL], [("EXPIRE", 0, "XX"), ("GETEX",)], "back", b"old", -1, None),
     "deleted twice by mistake": ([OLD], [DEL, DEL], [], "back", b"old", -1, None),
     "not deleted again": ([OLD], [DEL], [("DELIFEQ", "old"), ("PERSIST",)], "back", b"old", -1, None),
     "persisted again": ([(*OLD, "PXAT", LATER)], [("PERSIST",)], [("PERSIST",)], "left", b"old", -1, None),
@@ -249,6 +259,53 @@ def test_a_deletion_of_a_range_keeps_the_keys_that_it_passed_deleted() -> None:
                               ("DELPREFIX", "{d}", "LIMIT", 0)]) == [0, 0, 1, 0]
         cluster.run("rollback", "--from=history", f"--to={to}", f"--until={until}", "--match=*")
         assert [key for key, value in zip(keys, values(cluster, keys)) if value] == ["{b}1", "{b}3", "{c}3", "{d}1"]
+
+
+def test_a_version_that_was_forgotten_before_the_mistake_does_not_come_back() -> None:
+    with Cluster(Path("cluster").absolute(), {"keep_versions_for": "1s"}, shards=1, gateway=1) as cluster:
+        cluster.run("archive", "start", "--to=history")
+        send(cluster, [("DELIFNEWER", "key", 5)])
+        wait_until(lambda: send(cluster, [("GETVERSION", "key")]) == [None])
+        command = make_mistake(cluster, ["key"])
+        cluster.run("config", "set", "keep_versions_for=1h")
+        assert cluster.run(*command, "--match=key").stdout == counts(1, 0)
+        assert send(cluster, [("GET", "key"), ("GETVERSION", "key")]) == [None, None]
+
+
+@pytest.mark.parametrize("at_the_last_moment", [False, True])
+def test_a_deletion_by_pattern_keeps_exactly_the_absent_keys_that_it_covered_deleted(at_the_last_moment: bool) -> None:
+    def erase() -> None:
+        for flags in (["--prefix={a}"], ["--prefix=wide:"], ["--match=*:e17"], ["--match=half*", "--slots=0-8191"],
+                      ["--prefix={b}", "--dry-run"]):
+            assert ": 0." in cluster.run("delete", *flags).stdout
+
+    erased, others = ["{a}1", "wide:1", "wide:2", "x:e17", "half{b}"], ["{b}1", "wider", "x:e18", "half{a}"]
+    with new_cluster() as cluster:
+        cluster.run("archive", "start", "--to=history")
+        set_all(cluster, erased + others, "old")
+        to = next_second()
+        assert ": 9." in cluster.run("delete", "--match=*").stdout
+        command = ["rollback", "--from=history", f"--to={to}", f"--until={next_second()}", "--match=*"]
+        with relay(cluster, at_first({b"SET" if at_the_last_moment else b"INFO": erase})) as connect:
+            assert tercet(*command, connect).stdout == counts(len(others), len(erased))
+        assert values(cluster, erased + others) == [None] * len(erased) + [b"old"] * len(others)
+
+
+def test_many_later_ranges_over_many_keys_do_not_hold_it_up() -> None:
+    queue = [f"{{q}}{number:05}" for number in range(40_000)]
+    with new_cluster(shards=64) as cluster:  # So that each shard has little room for ranges.
+        cluster.run("archive", "start", "--to=history")
+        set_all(cluster, queue, "old")
+        to = next_second()
+        send(cluster, [("DELPREFIX", "{q}")])
+        until = next_second()
+        settle(cluster)
+        send(cluster, [("DELRANGE", "{q}", queue[30_000 - number]) for number in range(5000)])
+        send(cluster, [("DELPREFIX", key) for key in queue[30_000::2]])
+        done = cluster.run("rollback", "--from=history", f"--to={to}", f"--until={until}", "--match={q}*",
+                           launcher=["prlimit", "--cpu=15"])  # A pass over the keys for each range takes a minute.
+        assert done.stdout == counts(5000, 35_000)
+        assert values(cluster, queue) == [None] * 30_000 + [None, b"old"] * 5000
 
 
 @pytest.mark.parametrize("moment", [b"UNWRITTEN", b"GET", b"IFEQ"])
@@ -411,10 +468,29 @@ def test_it_refuses_an_archive_that_may_lack_later_writes() -> None:
         assert values(cluster, ["key"]) == [b"bad"]
 
 
+def test_it_refuses_a_period_from_when_the_cluster_was_a_standby() -> None:
+    with new_cluster("source", shards=2) as source, new_cluster(shards=2) as cluster:
+        source.run("archive", "start", "--to=theirs")
+        set_all(source, ["key"], "old")
+        with subprocess.Popen([TERCET, "restore", "--dir=cluster", "--from=theirs", "--follow"]) as follower:
+            try:
+                wait_until(lambda: "2 following" in cluster.run("status", check=False).stdout)
+                cluster.run("archive", "start", "--to=history")
+                command = make_mistake(source, ["key"])
+                source.run("demote")
+                cluster.run("promote")
+            finally:
+                follower.terminate()
+        assert "has been a standby" in refusal(*command, "--match=key", "--dir=cluster")
+        set_all(cluster, ["key"], "good")
+        assert cluster.run(*make_mistake(cluster, ["key"]), "--match=key").stdout == counts(1, 0)
+
+
 def test_it_obeys_users_and_tls() -> None:
     reads = "+info +get +getversion +pexpiretime"
     writes = "+multi +exec +set +delifeq"
-    users = {"admin": "allkeys +@all", "undoer": f"~a:* {reads} {writes}", "reader": f"%R~a:* {reads}"}
+    users = {"admin": "allkeys +@all", "undoer": f"~a:* {reads} {writes}", "reader": f"%R~a:* {reads}",
+             "unguarded": f"~a:* {reads} {writes} -multi"}
     Path("users").write_text("".join(f"user {name} on >secret-of-the-test {rules}\n" for name, rules in users.items()))
     Path("password").write_text("secret-of-the-test")
     with new_cluster(tls=True, **{"users-file": Path("users").absolute()}) as cluster:
@@ -427,6 +503,7 @@ def test_it_obeys_users_and_tls() -> None:
         assert "NOAUTH" in refusal(*command, "--match=a:*", tls)
         assert "NOPERM" in refusal(*command, "--match=b:*", tls, login, "--user=undoer")
         assert "NOPERM" in refusal(*command, "--match=a:*", tls, login, "--user=reader")
+        assert "NOPERM" in refusal(*command, "--match=a:*", tls, login, "--user=unguarded")
         assert "put back: 2" in tercet(*command, "--match=a:*", tls, login, "--user=reader", "--dry-run").stdout
         assert tercet(*command, "--match=a:*", tls, login, "--user=undoer").stdout == counts(2, 0)
         assert values(cluster, ["a:1", "a:2", "b:1"], **admin) == [b"old", None, b"bad"]

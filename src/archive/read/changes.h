@@ -1,12 +1,14 @@
 #pragma once
 
 #include "archive/catalog.h"
+#include "archive/read/later_writes.h"
 #include "archive/read/log_walk.h"
 #include "archive/read/shard_image.h"
 
 namespace tercet::archive {
 
-// A key that was written in a period. The rows are as they were stored, whatever has expired since.
+// A key that was written in a period. The rows are as they were stored, whatever has expired since, but
+// `before` has no version that the cluster would have forgotten by now.
 struct Change {
   ShardId shard = 0;
   std::string key;
@@ -22,7 +24,9 @@ struct Change {
 // scratch files.
 class Changes {
  public:
-  // Fails unless the log has no hole from `from` to its end. Requires: the catalog has both points, in one era.
+  // Fails unless the log has no hole from `from` to its end. Reading it fails if the cluster has been a standby since:
+  // that logs no no-ops, and its source's writes at the seconds when they arrived.
+  // Requires: the catalog has both points, in one era.
   static Result<std::unique_ptr<Changes>> Open(const Repository& place, const Catalog& catalog, RestorePoint from,
                                                RestorePoint until, const Selection& selection,
                                                const std::shared_ptr<FileStore>& scratch);
@@ -47,11 +51,13 @@ class Changes {
   struct Shard {
     BaseInfo base;
     LogIndex until_timed_after = 0;
-    // What the log writes in each stage. The last has only the keys.
+    // What the log writes in each stage.
     ShardImage before;
     ShardImage during;
-    ShardImage after;
+    LaterWrites after;
+    ShardTime time;  // As far as the log has been read.
     Stage stage = Stage::kBefore;
+    bool takes_source = false;  // By its last manifest, its writes are those of another site.
     bool changed = false;
     LogIndex last_writes = 0;
   };
@@ -64,9 +70,9 @@ class Changes {
   Changes(const Repository& place, UnixMs from, UnixMs until, LogWalk walk)
       : place_(place), from_(from), until_(until), walk_(std::move(walk)) {}
 
+  Result<> ReadManifests();
   Result<> Advance(UnixMs goal = UINT64_MAX);
   Result<> Apply(const Record& record, std::string_view batch);
-  static Result<> NoteLater(Shard& shard, std::string_view batch);
   void Forget(const std::function<bool(const Shard&)>& is_done);
   Result<std::vector<Origin>> FindBefore(std::span<Change> changes);
   Result<> FetchBefore(std::span<Change> changes, std::span<const Origin> origins);

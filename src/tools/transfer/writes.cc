@@ -1,5 +1,7 @@
 #include "tools/transfer/writes.h"
 
+#include <fmt/core.h>
+
 #include "base/transfer_patience.h"
 #include "base/unsent_writes.h"
 
@@ -10,6 +12,15 @@ namespace {
 constexpr size_t kMostOpen = 16384;
 constexpr size_t kMostOpenBytes = 16 * kMiB;
 constexpr std::string_view kDigits = "0123456789abcdef";
+
+std::string HexOfBits(size_t count, const auto& bit) {
+  std::string digits((count + 3) / 4, '\0');
+  for (size_t i = 0; i < count; ++i) {
+    if (bit(i)) digits[i / 4] |= 8 >> i % 4;
+  }
+  for (char& digit : digits) digit = kDigits[digit];
+  return digits.erase(digits.find_last_not_of('0') + 1);
+}
 
 }  // namespace
 
@@ -44,14 +55,21 @@ std::vector<uint64_t> Writes::InDoubt() const {
   return marks;
 }
 
+Result<> Writes::WithDoubts(Result<> outcome) const {
+  if (const size_t count = InDoubt().size(); !outcome && count > 0)
+    outcome.error().message += fmt::format(". Up to {} more keys may or may not have been changed", count);
+  return outcome;
+}
+
 std::string Writes::DoneOutOfTurn(bool or_in_doubt) const {
   const auto done = [=](State state) { return state == State::kDone || (or_in_doubt && state == State::kInDoubt); };
-  std::string digits((open_.size() + done_earlier_.size() + 3) / 4, '\0');
-  for (size_t i = 0; i < open_.size() + done_earlier_.size(); ++i) {
-    if (i < open_.size() ? done(open_[i].state) : done_earlier_[i - open_.size()]) digits[i / 4] |= 8 >> i % 4;
-  }
-  for (char& digit : digits) digit = kDigits[digit];
-  return digits.erase(digits.find_last_not_of('0') + 1);
+  return HexOfBits(open_.size() + done_earlier_.size(),
+                   [&](size_t i) { return i < open_.size() ? done(open_[i].state) : done_earlier_[i - open_.size()]; });
+}
+
+std::string Writes::MaybeSentWithin(size_t more) const {
+  return HexOfBits(open_.size() + std::max(more, done_earlier_.size()),
+                   [&](size_t i) { return i < open_.size() + more || done_earlier_[i - open_.size()]; });
 }
 
 Result<> Writes::PassOver(std::string_view done) {
@@ -73,7 +91,9 @@ void Writes::Send(Write& write) {
 Result<> Writes::OnReply(Write& write, wire::Reply reply) {
   --unanswered_;
   if (reply[0].type != wire::Token::Type::kInteger) {
-    if (MayHaveRun(reply[0].text)) {
+    if (reply[0].type != wire::Token::Type::kError) {
+      if (!doubt_) doubt_ = client_.Unexpected("a write");
+    } else if (MayHaveRun(reply[0].text)) {
       if (!doubt_) doubt_ = client_.Answered(reply[0].text);
     } else {
       write.state = State::kRefused;
