@@ -16,19 +16,21 @@ from support.cluster import TERCET, Cluster, tercet
 
 
 def test_the_manuals_examples_work_as_written():
-    with small_cluster() as cluster, small_cluster("standby", shards=16) as standby:
+    with small_cluster() as cluster:
         load(cluster, ROWS)
         follow_manual("Start the archive")
-        follow_manual("Keep a second site", "Give the source a lease", "Switch sites")
-        assert export("--dir=standby") == export("--from=standby-history") == ROWS
-        assert "READONLY" in refusal("import", "--dir=cluster", "in.jsonl")
-        load(standby, {"new": {"value": "v"}})
-    with small_cluster("new-cluster"):
-        follow_manual("Recover from the loss of a site")
-        assert export("--dir=new-cluster") == ROWS
-    with small_cluster("past", shards=2):
-        follow_manual("Look at the past")
-        assert read("past.jsonl") == ROWS
+        # After a switch, these two would be refused the archive's latest second.
+        with small_cluster("new-cluster"):
+            follow_manual("Recover from the loss of a site")
+            assert export("--dir=new-cluster") == ROWS
+        with small_cluster("past", shards=2):
+            follow_manual("Look at the past")
+            assert read("past.jsonl") == ROWS
+        with small_cluster("standby", shards=16) as standby:
+            follow_manual("Keep a second site", "Give the source a lease", "Switch sites")
+            assert export("--dir=standby") == export("--from=standby-history") == ROWS
+            assert "READONLY" in refusal("import", "--dir=cluster", "in.jsonl")
+            load(standby, {"new": {"value": "v"}})
     assert not list(Path().glob("tercet-scratch-*"))
 
 
