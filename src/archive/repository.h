@@ -127,7 +127,8 @@ class Repository {
   }
 
   // It succeeds only if the place is still this archive afterwards.
-  Result<> WriteLog(const LogName& name, const Contents& contents, std::span<const std::string> bodies) const;
+  Result<> WriteLog(const LogName& name, const Contents& contents, std::span<const std::string> bodies,
+                    SentBytes* sent = nullptr) const;
   Result<std::vector<Piece>> ReadContents(const LogName& name) const;
   Result<std::vector<Record>> ReadRecords(const Piece& piece) const;
   // The same for several pieces of one object, in their order, with a single read.
@@ -148,11 +149,13 @@ class Repository {
   Result<std::vector<LogName>> ListLog(const std::string& minute) const;
 
   enum class Order : uint8_t { kOldestFirst, kNewestFirst };
+  using LogVisitor = std::function<bool(const LogName&, const Result<std::vector<Piece>>&)>;
   // Visits the log objects from the time `from` on, for as long as `visit` returns true. It gets the error of one that
   // is damaged or has gone. Other errors end the walk. Those that are `known` are not read.
-  Result<> WalkLog(UnixMs from, Order order,
-                   const std::function<bool(const LogName&, const Result<std::vector<Piece>>&)>& visit,
+  Result<> WalkLog(UnixMs from, Order order, const LogVisitor& visit,
                    const std::function<bool(const LogName&)>& known = nullptr) const;
+  // The same for these objects. Returns whether it has visited them all.
+  Result<bool> VisitLog(const std::vector<LogName>& names, const LogVisitor& visit) const;
 
   Error Missing(const std::string& path) const { return {Code::kNotFound, Describe(path) + " is missing"}; }
   Error Damaged(const std::string& path) const { return {Code::kCorrupt, Describe(path) + " is damaged"}; }
@@ -173,7 +176,8 @@ class Repository {
   // Unless another has been written meanwhile.
   Result<> WriteLabel() const;
   Result<Snapshot> ReadSnapshotAt(const std::string& path) const;
-  Result<> Write(const std::string& path, std::string_view content, std::span<const std::string> rest = {}) const;
+  Result<> Write(const std::string& path, std::string_view content, std::span<const std::string> rest = {},
+                 SentBytes* sent = nullptr) const;
 
   const std::shared_ptr<ObjectStore> store_;
   const std::string name_;

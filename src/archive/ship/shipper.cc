@@ -14,7 +14,6 @@ namespace {
 constexpr Duration kTick = 250ms;
 constexpr Duration kLogTick = 50ms;
 constexpr Duration kRetryAfter = 1s;
-constexpr Duration kStalledAfter = 2s;
 constexpr Duration kSilentAfter = 10s;
 constexpr Duration kSweepRetryAfter = 10s;
 constexpr Duration kLongestBetweenSweeps = 15min;
@@ -22,9 +21,9 @@ constexpr Duration kLongestBetweenSweeps = 15min;
 constexpr UnixMs kCutAfterMs = 250;
 constexpr uint64_t kMostWaitingBytes = 64 * kMiB;
 constexpr size_t kMostFetches = 8;
-// Enough for a second writer's first objects to show.
 constexpr Duration kAuditSoonAfter = 4s;
-constexpr Duration kShortestBetweenAudits = 10s;
+constexpr Duration kAuditEvery = 10s;
+constexpr Duration kAuditAllNamesEvery = 15min;
 constexpr Duration kPauseForEachAudited = 100ms;
 
 std::string ForeignHistory(const std::string& place, ShardId shard) {
@@ -110,6 +109,7 @@ Result<> Shipper::CheckPlaceAnswers() const {
   for (const Job job : {Job::kCheck, Job::kLog}) {
     const std::optional<Instant>& since = jobs_.at(static_cast<size_t>(job)).running_since;
     if (!since || parts_.runtime.Now() - *since <= kSilentAfter) continue;
+    if (job == Job::kLog && headway_.Silence(parts_.runtime.Now()) <= kSilentAfter) continue;
     return Fail(Code::kUnavailable,
                 fmt::format("{} has not answered for over {}", parts_.order.place, FormatDuration(kSilentAfter)));
   }
@@ -124,33 +124,27 @@ void Shipper::OnAsk(CheckShare share, Responder<CheckShare> respond) {
 
 bool Shipper::MayBegin(Job job) { return !state(job).running_since && parts_.runtime.Now() >= state(job).not_before; }
 
-bool Shipper::Stalled(Job job) const {
-  const std::optional<Instant>& since = jobs_.at(static_cast<size_t>(job)).trying_since;
-  return since && parts_.runtime.Now() - *since > kStalledAfter;
-}
-
 // Finding where many shards stand takes long. If that counted against a backup that ships others meanwhile, two would
 // stand in for each other for ever.
 bool Shipper::NeedsStandIn() const {
-  const bool works = log_written_at_ && parts_.runtime.Now() - *log_written_at_ < kSilentAfter &&
-                     jobs_.at(static_cast<size_t>(Job::kResume)).error.empty();
-  return Stalled(Job::kLog) || (Stalled(Job::kResume) && !works);
+  const Instant now = parts_.runtime.Now();
+  const JobState& resume = jobs_.at(static_cast<size_t>(Job::kResume));
+  const bool works = (outgoing_ || (log_written_at_ && now - *log_written_at_ < kSilentAfter)) && resume.error.empty();
+  const bool searches = resume.trying_since && now - *resume.trying_since > LogHeadway::kStalledAfter;
+  return headway_.Stalled(now) || headway_.losing_ground() || (searches && !works);
 }
 
 template <class Done>
 auto Shipper::Running(Job job, Done done) {
   state(job).running_since = parts_.runtime.Now();
   if (!state(job).trying_since) state(job).trying_since = parts_.runtime.Now();
-  return life_.Bind([this, job, &state = state(job), done = std::move(done)](const auto& result) {
+  return life_.Bind([this, &state = state(job), done = std::move(done)](const auto& result) {
     state.running_since.reset();
     if (!result) {
       parts_.runtime.Count("archive.errors");
       if (state.error.empty()) parts_.runtime.Log(Severity::kWarning, "can't archive: " + result.error().message);
       state.not_before = parts_.runtime.Now() + kRetryAfter;
     }
-    // Another backup may have taken the chains further meanwhile.
-    if (result && job == Job::kLog && Stalled(job))
-      shards_.ForEach([](ShardId, ShippedShard& shard) { shard.Suspend(); });
     if (result) state.trying_since.reset();
     state.error = result ? "" : result.error().message;
     done(result);
@@ -168,13 +162,7 @@ void Shipper::Tick() {
   if (!checked_) return Check();
   if (!parts_.order.on()) return;
   DropSpareSnapshot();
-  for (ShardId shard = 0; shard < parts_.map.shards.size(); ++shard) {
-    if (ShipperOf(shard) == parts_.peers.self()) {
-      shards_.Get(shard, context_, shard).Tick();
-    } else {
-      shards_.Take(shard);
-    }
-  }
+  ChooseShards();
   if (shards_.Find(0) == nullptr || !parts_.order.snapshot_due || parts_.order.snapshot != cut_for_) {
     draft_check_.reset();
     checked_draft_.reset();
@@ -188,9 +176,11 @@ void Shipper::Tick() {
   PublishBases();
   AuditIfDue();
   if (shards_.Find(0) != nullptr && shards_.Find(0)->proven()) {
+    LookForRivals();
     TakeSnapshot();
     SweepIfDue();
   }
+  if (shards_.Find(0) == nullptr) rivals_.reset();
   // An error is news only for as long as its work is tried again.
   for (JobState& job : jobs_) {
     if (!job.running_since && parts_.runtime.Now() > job.not_before + kRetryAfter) job = {};
@@ -213,15 +203,16 @@ void Shipper::NoteIfBehind() {
   });
 }
 
-std::optional<Process> Shipper::ShipperOf(ShardId shard) const {
-  const std::optional<Placement>& active = parts_.map.shards[shard].active;
-  if (!active) return std::nullopt;
-  const auto first = std::ranges::find_if(active->backups, [this](const Process& backup) {
-    if (backup != parts_.peers.self() && std::ranges::count(parts_.cut_off, backup.node) != 0) return false;
-    const NodeInfo* node = parts_.map.Find(backup.node);
-    return node != nullptr && node->up && node->process == backup;
-  });
-  return first != active->backups.end() ? std::optional(*first) : std::nullopt;
+void Shipper::ChooseShards() {
+  stand_ins_.Hear(parts_.cut_off, NeedsStandIn(), parts_.runtime.Now());
+  for (ShardId shard = 0; shard < parts_.map.shards.size(); ++shard) {
+    if (stand_ins_.Ships(shard, shards_.Find(shard) != nullptr && !headway_.losing_ground())) {
+      shards_.Get(shard, context_, shard).Tick();
+      if (stand_ins_.HasStandIn(shard)) stood_in_for_.insert(shard);
+    } else {
+      shards_.Take(shard);
+    }
+  }
 }
 
 ChainWriter* Shipper::WriterOf(ShardId shard, uint64_t chain) {
@@ -277,31 +268,47 @@ void Shipper::Fetch() {
 }
 
 void Shipper::ShipLog() {
+  headway_.Look(parts_.runtime.Now());
   if (foreign_ || !MayBegin(Job::kLog)) return;
   if (!outgoing_) CutLog();
   if (!outgoing_) return;
-  const auto write = [object = outgoing_, self = parts_.peers.self().node](const Repository& place) {
+  const auto write = [object = outgoing_, self = parts_.peers.self().node,
+                      sent = headway_.BeginTry(parts_.runtime.Now())](const Repository& place) {
     return place.CheckLabel()
-        .and_then([&] { return place.WriteLog(object->name, object->contents, object->bodies); })
+        .and_then([&] {
+          ++*sent;  // A reply is a move too.
+          return place.WriteLog(object->name, object->contents, object->bodies, sent.get());
+        })
         .map([&] {
+          ++*sent;
           std::ignore = place.WriteReceipt(self, {object->name, object->contents.sections.front(), true});
         });
   };
   Begin(Job::kLog, write, [this](const Result<>& written) {
-    if (!written) return;
-    log_written_at_ = parts_.runtime.Now();
-    for (const Section& section : outgoing_->contents.sections) {
-      shipped_bytes_ += section.bytes;
-      if (ShippedShard* shard = shards_.Find(section.shard)) shard->OnArchived(section);
-    }
-    outgoing_.reset();
-    ShipLog();
-    Fetch();
+    if (written) OnLogWritten();
   });
 }
 
+void Shipper::OnLogWritten() {
+  log_written_at_ = parts_.runtime.Now();
+  uint64_t bytes = 0;
+  for (const Section& section : outgoing_->contents.sections) {
+    bytes += section.bytes;
+    if (ShippedShard* shard = shards_.Find(section.shard)) shard->OnArchived(section, outgoing_->name);
+  }
+  shipped_bytes_ += bytes;
+  outgoing_.reset();
+  const bool slow = headway_.OnWritten(bytes, !context_.has_room(), *log_written_at_) > LogHeadway::kStalledAfter;
+  // A stand-in may have taken these chains further meanwhile.
+  for (const ShardId id : std::exchange(stood_in_for_, {})) {
+    if (ShippedShard* shard = shards_.Find(id); shard != nullptr && slow) shard->Suspend();
+  }
+  ShipLog();
+  Fetch();
+}
+
 void Shipper::CutLog() {
-  const UnixMs now = parts_.clock.Steady();
+  const UnixMs now = parts_.clock.OfArchiveOrSteady();
   const UnixMs second = (now - kCutAfterMs) / kSecondMs;
   const bool due = std::exchange(cut_in_second_, second) != second;
   if (!due && context_.waiting_bytes < context_.most_waiting_bytes / 4) return;
@@ -311,7 +318,7 @@ void Shipper::CutLog() {
     ChainWriter* writer = shard.writer();
     if (writer == nullptr || !writer->has_section()) return;
     writers.push_back(writer);
-    object.name.time = std::max(object.name.time, writer->last_object_time() + 1);
+    object.name.time = std::max(object.name.time, writer->least_object_time());
   });
   if (writers.empty()) return;
   for (ChainWriter* writer : writers) {
@@ -378,41 +385,63 @@ void Shipper::PublishBases() {
 }
 
 void Shipper::AuditIfDue() {
-  if (!MayBegin(Job::kAudit)) return;
+  using Depth = OwnAudit::Depth;
   const Instant now = parts_.runtime.Now();
   // A snapshot that takes so long may have met a flaw.
-  if (parts_.order.snapshot_due) next_audit_ = std::min(next_audit_, now + kAuditSoonAfter);
-  bool due = now >= next_audit_;
+  next_audit_of_heads_ =
+      parts_.order.snapshot_due ? std::optional(next_audit_of_heads_.value_or(now + kAuditSoonAfter)) : std::nullopt;
+  if (!MayBegin(Job::kAudit)) return;
+  Depth depth = now - audited_names_at_ >= kAuditAllNamesEvery ? Depth::kNames : Depth::kSample;
+  if (now >= next_audit_of_heads_.value_or(Instant::max())) depth = Depth::kHeads;
   std::vector<Claim> claims;
-  shards_.ForEach([&](ShardId id, ShippedShard& shard) {
+  shards_.ForEach([&](ShardId, ShippedShard& shard) {
     const ChainWriter* writer = shard.writer();
-    if (writer == nullptr || !shard.proven() || !writer->has_base()) return;
-    claims.push_back({id, writer->chain(), writer->archived()});
-    due = due || writer->awaits_audit();
+    if (writer == nullptr || !shard.proven() || !writer->base()) return;
+    claims.push_back({*writer->base(), writer->archived(), writer->archived_in()});
+    if (writer->awaits_audit()) depth = std::max(depth, Depth::kNames);
   });
-  if (!due) return;
+  if (depth == Depth::kSample && now < next_audit_) return;
   Begin(
-      Job::kAudit, [claims](const Repository& place) { return AuditChains(place, claims); },
-      [this, claims](const Result<Findings>& findings) {
-        if (findings) OnAudited(claims, *findings);
+      Job::kAudit,
+      [audit = audit_, claims, depth](const Repository& place) { return audit->Run(place, claims, depth); },
+      [this, claims, depth](const Result<Flaws>& flaws) {
+        if (!flaws) return;
+        next_audit_ = parts_.runtime.Now() + kAuditEvery;
+        if (depth != Depth::kSample) audited_names_at_ = parts_.runtime.Now();
+        if (depth == Depth::kHeads && next_audit_of_heads_)
+          next_audit_of_heads_ = next_audit_ + kPauseForEachAudited * static_cast<int64_t>(audit_->objects());
+        OnAudited(claims, *flaws);
       });
 }
 
-void Shipper::OnAudited(const std::vector<Claim>& claims, const Findings& findings) {
-  const Duration pause = kPauseForEachAudited * static_cast<int64_t>(findings.objects);
-  next_audit_ = parts_.runtime.Now() + std::clamp(pause, kShortestBetweenAudits, kLongestBetweenSweeps);
+void Shipper::OnAudited(const std::vector<Claim>& claims, const Flaws& flaws) {
   for (const Claim& claim : claims) {
-    ChainWriter* writer = WriterOf(claim.shard, claim.chain.id);
-    const auto flaw = findings.flaws.find(claim.shard);
+    const ShardId shard = claim.base.shard;
+    ChainWriter* writer = WriterOf(shard, claim.base.chain.id);
+    const auto flaw = flaws.find(shard);
     if (writer == nullptr) continue;
-    if (flaw == findings.flaws.end()) {
+    if (flaw == flaws.end()) {
       writer->OnAudited(claim.end);
     } else if (flaw->second.forked) {
-      forked_ = claim.shard;
-    } else if (shards_.Find(claim.shard)->proven()) {
-      shards_.Find(claim.shard)->OnFlaw(flaw->second);
+      forked_ = shard;
+    } else if (shards_.Find(shard)->proven()) {
+      shards_.Find(shard)->OnFlaw(flaw->second);
     }
   }
+}
+
+void Shipper::LookForRivals() {
+  const ChainWriter* first = shards_.Find(0)->writer();
+  const UnixMs time = parts_.clock.Steady();
+  if (parts_.runtime.Now() < next_look_for_rivals_ || !MayBegin(Job::kRivals) || time == 0) return;
+  if (!rivals_ && (first == nullptr || !first->base())) return;
+  if (!rivals_) rivals_ = std::make_shared<RivalWatch>(first->base()->log_from);
+  Begin(
+      Job::kRivals, [rivals = rivals_, time](const Repository& place) { return rivals->Look(place, time); },
+      [this](const Result<std::optional<ShardId>>& forked) {
+        if (forked && *forked) forked_ = *forked;
+        if (forked) next_look_for_rivals_ = parts_.runtime.Now() + kAuditSoonAfter;
+      });
 }
 
 // It cuts, drafts, has the draft checked, and writes it.
@@ -439,12 +468,14 @@ void Shipper::TakeSnapshot() {
     });
   }
   if (draft_check_) return;
-  const auto draft = [run = run(), cut = *cut_, purges = purges_](const Repository& place) {
-    return DraftSnapshot(place, run, cut, purges);
+  const auto draft = [run = run(), cut = *cut_, purges = purges_, checkers = Checkers()](const Repository& place) {
+    return DraftSnapshot(place, run, cut, purges, checkers);
   };
-  Begin(Job::kSnapshot, draft, [this](const Result<std::optional<Snapshot>>& drafted) {
+  Begin(Job::kSnapshot, draft, [this](const Result<std::optional<Draft>>& drafted) {
     if (!drafted) return OnSnapshotFailed(drafted.error());
-    if (*drafted) CheckDraft(**drafted);
+    if (!*drafted) return;
+    draft_check_ = std::make_unique<SharedCheck>(parts_.runtime, parts_.peers, run(), **drafted,
+                                                 std::bind_front(&Shipper::OnDraftChecked, this));
   });
 }
 
@@ -464,14 +495,13 @@ void Shipper::CutSnapshot() {
 }
 
 // A log object has the shards of one backup, so shares by shipper read each object once.
-void Shipper::CheckDraft(Snapshot draft) {
+std::vector<NodeId> Shipper::Checkers() const {
   const Process& self = parts_.peers.self();
   const bool shared = features::kSharedSnapshotChecks.In(parts_.version());
-  std::vector<NodeId> checkers(draft.shards.size());
+  std::vector<NodeId> checkers(parts_.map.shards.size());
   for (ShardId shard = 0; shard < checkers.size(); ++shard)
-    checkers[shard] = (shared ? ShipperOf(shard).value_or(self) : self).node;
-  draft_check_ = std::make_unique<SharedCheck>(parts_.runtime, parts_.peers, run(), std::move(draft), checkers,
-                                               std::bind_front(&Shipper::OnDraftChecked, this));
+    checkers[shard] = (shared ? stand_ins_.ShipperOf(shard).value_or(self) : self).node;
+  return checkers;
 }
 
 void Shipper::OnDraftChecked(const Result<std::vector<LogFinding>>& findings) {
