@@ -120,6 +120,8 @@ class Backend {
   // The time of day that the slot's shard has logged, which is ahead of Time() if the clocks have been set back. It is
   // exact inside a `decide` that `counts_from_now`.
   virtual UnixMs LoggedWall(Slot /*slot*/) { return 0; }
+  // The time by which the slot's keys expire, if its shard is a standby's. Otherwise zero.
+  virtual UnixMs HeldWall(Slot /*slot*/) { return 0; }
 
   // Changes keys of one slot, atomically and without looking at them. The mutations are copied.
   // Requires: a mutation with a deadline is the only one.

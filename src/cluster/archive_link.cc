@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "cluster/copy_id.h"
 #include "runtime/damage.h"
 #include "runtime/small_file.h"
 
@@ -22,6 +23,15 @@ ArchiveLink::ArchiveLink(Runtime& runtime, uint64_t cluster_id) : runtime_(runti
   auto file = ReadSmallFile(runtime.disk(), kFolder, kFile, kFormatVersion).and_then(Decode<File>);
   if (file && file->cluster_id == cluster_id) news_.order = std::move(file->order);
   saved_revision_ = order().revision;
+}
+
+Result<> ArchiveLink::PrepareAsCopy(Disk& disk, const std::string& name) {
+  const auto file = ReadSmallFile(disk, kFolder, kFile, kFormatVersion).and_then(Decode<File>);
+  if (!file) return {};  // The node would ignore it too.
+  const LeaseOrder& lease = file->order.lease;
+  const ArchiveOrder off{.revision = file->order.revision,
+                         .lease = {.void_upto = std::max(lease.lease.number, lease.void_upto)}};
+  return WriteSmallFile(disk, kFolder, kFile, kFormatVersion, Encode(File{IdOfCopy(file->cluster_id, name), off}));
 }
 
 Duration ArchiveLink::HoldFor(UnixMs now) const {

@@ -18,6 +18,10 @@ class ArchiveLink {
   // Blocks. A file that is missing, damaged or another cluster's counts as empty.
   ArchiveLink(Runtime& runtime, uint64_t cluster_id);
 
+  // Leaves the folder of a copy with no archive, and makes void the lease that its shards have logged, which no backup
+  // of the copy could renew. Blocks.
+  static Result<> PrepareAsCopy(Disk& disk, const std::string& name);
+
   const ArchiveOrder& order() const { return news_.order; }
   const std::vector<NodeId>& cut_off() const { return news_.cut_off; }
   // Whether a run has begun, and may still lack the first base of some shard.

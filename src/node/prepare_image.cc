@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "cluster/archive_link.h"
 #include "cluster/copy_id.h"
 #include "cluster/saved_settings.h"
 #include "log/wal/identity.h"
@@ -46,7 +47,9 @@ Result<std::string> PrepareAsCopy(Disk& disk, const std::string& name) {
     return fmt::format("{} now belongs to cluster {:016x}.", identity.name, identity.cluster_id);
   });
   if (!outcome) return outcome;
-  return carry_settings_over().and_then([&outcome] { return outcome; });
+  return carry_settings_over().and_then([&] { return ArchiveLink::PrepareAsCopy(disk, name); }).and_then([&outcome] {
+    return outcome;
+  });
 }
 
 }  // namespace tercet

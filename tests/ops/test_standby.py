@@ -1,12 +1,13 @@
-"""What a standby cluster shows while it applies a second of the archive."""
+"""What a standby cluster shows while it applies a second of the archive, and what a copy keeps of a lease."""
 
 import os
+import shutil
 import subprocess
 import time
 from contextlib import contextmanager
 
 from known.wire import MIB, Link
-from support.cluster import TERCET, Cluster
+from support.cluster import TERCET, Cluster, tercet
 
 
 def shows_both(source, standby, mark, other_keys):
@@ -55,3 +56,16 @@ def test_a_standby_shows_a_transaction_whole_though_no_request_of_its_follower_c
         while (shown := standby.call("EXISTS", *keys)) != len(keys):
             assert shown == 0 or not isinstance(shown, int), shown
             assert time.monotonic() < deadline, shown
+
+
+def test_a_copy_does_not_keep_the_originals_lease(tmp_path):
+    with Cluster(tmp_path / "cluster", shards=4) as cluster:
+        cluster.run("archive", "start", "--to", tmp_path / "history", "--lease=10s")
+        cluster.stop()
+        shutil.rmtree(cluster.node("etcd-1")["data_dir"])
+        for node in cluster.nodes():
+            if node["role"] != "etcd":
+                tercet("prepare-image", "--data", node["data_dir"], "--copy", "trial")
+        cluster.up().wait_healthy()
+        cluster.run("import", "-", input="key,value\n" + "".join(f"key{n},new\n" for n in range(100)))
+        assert cluster.status()["archive"] is None

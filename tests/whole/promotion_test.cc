@@ -99,6 +99,20 @@ TEST_F(Promotion, APlainOneIsRefusedIfAnotherStandbyHasBeenPromoted) {
   EXPECT_THAT(RefusalOf(Tool(target).Promote()), HasSubstr("another standby"));
 }
 
+TEST_F(Promotion, OfAnotherStandbyMakesThisOneFallBehindWithAllThatTheSourceHad) {
+  ASSERT_EQ(ShardsThatTakeWrites(source), 4);
+  ASSERT_TRUE(Succeeded(Archived(Tool(source).Demote())));
+  ASSERT_TRUE(archive.store().Create(archive::PromotionFence{1, 0}.Path()).value()->Finish());
+  ASSERT_TRUE(Succeeded(follower->AwaitOutput("another standby has been promoted")));
+  world.RunFor(70s);
+  EXPECT_THAT(target.Status().value().at("troubles").dump(), HasSubstr("behind"));
+  EXPECT_EQ(ContentsOf(target).value(), ContentsOf(source).value());
+
+  ASSERT_NO_FATAL_FAILURE(Overrule());
+  world.RunFor(3s);
+  EXPECT_EQ(target.Status().value().at("troubles").dump(), "[]");
+}
+
 TEST(PromotionWithNoFollower, IsNeitherASwitchNorATakeOver) {
   TwoSites sites(1, {}, {});
   ASSERT_TRUE(Succeeded(sites.archive.Start()));

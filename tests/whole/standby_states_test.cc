@@ -230,6 +230,20 @@ TEST_F(StandbysArchive, HasInEachSecondTheKeysThatItServedThen) {
   EXPECT_EQ(own.Find({.by_time = true}).value().Caveat({}, 0), "");
 }
 
+using StillStandby = StandbysArchive;
+
+TEST_F(StillStandby, CountsTheTimeThatAKeyHasLeftFromItsOwnTime) {
+  const std::vector<std::string> nodes = Client(target).Lookup("brief");
+  ASSERT_GT(nodes.size(), 1);
+  std::set<int64_t> answers;
+  for (const std::string& node : nodes) {
+    Client reader(target, node == nodes.front() ? check::Source::kOwner : check::Source::kBackup);
+    answers.insert(reader.Call(node, {"PTTL", "brief"}).integer().value_or(0));
+    target.world().RunFor(1s);
+  }
+  EXPECT_THAT(answers, testing::ElementsAre(testing::AllOf(testing::Gt(10'000), testing::Le(30'000))));
+}
+
 TEST_F(StandbysArchive, FillsAnotherStandbyWithThoseKeysInAnyNumberOfShards) {
   for (const uint32_t shards : {1, 2, 4}) {
     Cluster third(shards, Shards(shards));

@@ -92,7 +92,7 @@ Result<std::vector<Plan>> PlanSome(const Repository& place, std::deque<Route>& r
 Result<> Replay(const Repository& place, const Plan& plan, ShardImage& image) {
   const BaseInfo& base = plan.route.base();
   const Route::Goal& goal = plan.route.goal();
-  image.PresumeStandby(std::ranges::any_of(plan.pieces, [](const Piece& piece) { return piece.section.end.standby; }));
+  image.PresumeStandby(plan.route.met_standby());
   LogIndex applied = base.covered;
   Route route = plan.route;
   Result<> outcome;

@@ -20,6 +20,7 @@ bool Route::Offer(const Piece& piece) {
   if (!Leads(piece)) return false;
   const Section& section = piece.section;
   lacking_.reset();
+  met_standby_ |= section.end.standby;
   reached_ = section.end.index;
   arrived_ = section.end.second >= goal_.second || reached_ >= goal_.index;
   return true;

@@ -25,6 +25,8 @@ class Route {
   const Goal& goal() const { return goal_; }
   LogIndex reached() const { return reached_; }
   bool arrived() const { return arrived_; }
+  // Whether the shard was a standby's at the end of some piece that it has taken.
+  bool met_standby() const { return met_standby_; }
   // Whether the piece would take it further.
   bool Leads(const Piece& piece);
   // Takes the piece if so, and returns whether it has.
@@ -43,6 +45,7 @@ class Route {
   Goal goal_;
   LogIndex reached_;
   bool arrived_;
+  bool met_standby_ = false;
   std::optional<LogName> lacking_;
   History history_;
   std::optional<Trail> trail_;

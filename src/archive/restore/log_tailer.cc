@@ -108,8 +108,8 @@ void LogTailer::Read() {
     ask.fence_age = context_.runtime.Now() - fenced->second;
     ask.quiet = std::min(*ask.fence_age, context_.runtime.Now() - target.advanced_at);
   }
-  const auto standby = asks.empty() ? std::nullopt : std::optional(context_.owners.cluster_id());
-  const auto read = [tail = tail_, now = context_.runtime.Now(), standby] { return tail->Read(now, standby); };
+  const auto read = [tail = tail_, now = context_.runtime.Now(), standby = context_.owners.cluster_id(),
+                     promoting = !asks.empty()] { return tail->Read(now, standby, promoting); };
   context_.runtime.Compute(Pool::kArchive, read, life_.Bind([this, asks = std::move(asks)](Result<Tail::News> news) {
     reading_ = false;
     if (!news && !MayPass(news.error())) return End(Fail(news.error()));

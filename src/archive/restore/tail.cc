@@ -18,7 +18,8 @@ using archive::Piece;
 constexpr uint64_t kMostReadBytes = 32 * kMiB;
 constexpr uint64_t kMostWaitingBytes = 256 * kMiB;
 constexpr uint64_t kBytesForAPiece = 256;
-constexpr size_t kBytesForAKey = 256;  // An owner takes a request in one turn, in which keys cost more than their bytes.
+constexpr size_t kBytesForAKey =
+    256;  // An owner takes a request in one turn, in which keys cost more than their bytes.
 constexpr size_t kPartBytes = 512 * kKiB;
 // Two backups may ship a shard at once, and their objects may appear out of order.
 constexpr UnixMs kLookBackMs = 10 * kSecondMs;
@@ -87,22 +88,23 @@ Tail::Tail(std::shared_ptr<const archive::Repository> place, std::span<const Sha
   }
 }
 
-Result<Tail::News> Tail::Read(Instant now, std::optional<uint64_t> standby) {
-  const auto fences = standby ? place_->ListFences() : std::vector<std::string>();
+Result<Tail::News> Tail::Read(Instant now, uint64_t standby, bool promoting) {
+  const bool weighs = promoting || std::ranges::any_of(sources_, [](const auto& each) { return each.second.demoted; });
+  const auto fences = weighs ? place_->ListFences() : std::vector<std::string>();
   if (!fences) return Fail(fences.error());
   News news;
   Result<> read = routed_ ? Result<>() : FindRoutes();
   if (read) read = Walk(news);
   if (read) read = LookIntoStuck(now, news);
   if (!read) return Fail(read.error());
+  if (weighs) WeighFences(*fences, standby, news);
   for (auto& [shard, target] : targets_) CutSteps(shard, target, news);
   HoldBack();
   for (const auto& [shard, target] : targets_) {
     if (!news.drained && Blocked(shard, news)) news.blocked.insert(shard);
-    if (standby) news.endings[shard] = EndingOf(shard);
+    if (promoting) news.endings[shard] = EndingOf(shard);
   }
   for (const auto& [shard, source] : sources_) news.term = std::max(news.term, source.term);
-  if (standby) WeighFences(*fences, *standby, news);
   return news;
 }
 
@@ -119,7 +121,6 @@ void Tail::WeighFences(std::vector<std::string> fences, uint64_t standby, News& 
     news.overruled |= digests.back() != digests.front() && source.overruled == digests.back();
     const bool taken_over = digests.front() != 0 && !Contains(digests, source.overruled);
     if (!taken_over && !archive::HasSwitched(fences, source.term)) continue;
-    news.demoted.clear();
     news.rival = true;
     news.trouble = "another standby has been promoted";
   }
@@ -323,9 +324,10 @@ void Tail::CutSteps(ShardId shard, Target& target, News& news) {
     const Apply step{.shard = shard, .from = from, .to = target.time, .last = true};
     std::ranges::move(RequestsFor(step, std::move(second.mapped()), most_step_bytes_), std::back_inserter(news.steps));
   }
-  if (ended > target.time)
+  // A replaced site's empty seconds would make the standby look current.
+  if (ended > target.time && !(demoted && news.rival))
     news.steps.push_back({.shard = shard, .from = std::exchange(target.time, ended), .to = ended, .last = true});
-  if (demoted && target.seconds.empty()) news.demoted.insert(shard);
+  if (demoted && !news.rival && target.seconds.empty()) news.demoted.insert(shard);
 }
 
 Apply Tail::Target::Rest(ShardId shard) const {

@@ -52,9 +52,9 @@ class Tail {
     Times cut_off;
     std::string trouble;  // Why some shard does not advance.
   };
-  // After an error that may pass, it can be called again. For a promotion it gets the `standby`'s id, and also looks at
-  // the fences.
-  Result<News> Read(Instant now, std::optional<uint64_t> standby);
+  // After an error that may pass, it can be called again. `standby` is the cluster's id. For a promotion, and once a
+  // source is demoted, it also looks at the fences.
+  Result<News> Read(Instant now, uint64_t standby, bool promoting);
   // The parts of the rest that the last Read has told of.
   std::vector<Apply> RestOf(ShardId shard) const;
 

@@ -113,6 +113,11 @@ class BackupNode final : public RoleService, public Backend, LogListener, ScanSo
     backup->Get(key, mode, listener, ticket);
   }
   TimeOfDay Time() override { return TimeOfDayAt(node_); }
+  UnixMs HeldWall(Slot slot) override {
+    const size_t shards = node_.map().shards.size();
+    BackupShard* backup = shards == 0 ? nullptr : Find(ShardOf(slot, shards));
+    return backup != nullptr && backup->standby() ? backup->top().time().wall : 0;
+  }
 
   void Gather(Query query, AnswerCallback done) override {
     GatherInTime(node_, coordinator_, life_, std::move(query), std::move(done));

@@ -190,6 +190,12 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
     listener.OnRead({&ticket, 1}, Fail(NotHere()));
   }
   TimeOfDay Time() override { return TimeOfDayAt(node_); }
+  UnixMs HeldWall(Slot slot) override {
+    const size_t shards = node_.map().shards.size();
+    OwnedShard* owned = shards == 0 ? nullptr : shards_.Find(ShardOf(slot, shards));
+    return owned != nullptr && owned->restore_desk().standby() && owned->top() != nullptr ? owned->top()->time().wall
+                                                                                          : 0;
+  }
   UnixMs LoggedWall(Slot slot) override {
     const size_t shards = node_.map().shards.size();
     return shards == 0 ? 0 : LoggedWallOf(ShardOf(slot, shards)).value_or(0);

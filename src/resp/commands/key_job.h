@@ -48,6 +48,7 @@ class KeyJob : public Job {
     if (clock_ != nullptr) {
       ReadClock();
       if (now_.known()) transaction_.SetTime({now_.earliest, now_.StartIn(clock_->LoggedWall(slot)), now_.doubt_ms});
+      if (const UnixMs held = kind == Kind::kRead ? clock_->HeldWall(slot) : 0) transaction_.SetTime({held, held});
     }
     if (watches_ != nullptr && !transaction_.RunGuards(rows, *watches_)) {
       reply.NullArray();

@@ -62,6 +62,7 @@ void BackupShard::NoteManifest(const Manifest& manifest) {
   if (manifest.version < noted_version_) return;
   noted_version_ = manifest.version;
   filling_ = restoration.filling() || restoration.torn() || EmptiedAndClosed(manifest);
+  standby_ = restoration.standby();
   contents_ = {restoration.round, restoration.loaded};
   may_load_ = filling_ || restoration.standby() || manifest.runs.empty();
   top_->top().NoteLoaded(restoration.loaded, manifest.Stamp());

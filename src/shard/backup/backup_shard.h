@@ -46,6 +46,7 @@ class BackupShard final : ReadStage::Shard, ReadQueue::Host {
   // Asks the owner for a hand-off, if the top is larger than `bytes`.
   void LimitTop(uint64_t bytes);
   Top& top() { return top_->top(); }
+  bool standby() const { return standby_; }
   // Call it before destroying this object, unless the node is ending.
   void Redirect();
 
@@ -108,8 +109,9 @@ class BackupShard final : ReadStage::Shard, ReadQueue::Host {
   bool skipped_;          // Its top lacks some of the log, which it replays unless hand-offs have covered that.
   bool yielded_ = false;  // Its top has dropped writes that its files don't cover yet.
   bool may_load_ = true;  // A restore may yet change the deep levels.
-  // These three are from the log's last manifest, while that is so.
+  // These four are from the log's last manifest, while that is so.
   bool filling_ = false;
+  bool standby_ = false;
   std::pair<uint64_t, LogIndex> contents_;  // Restoration::round and `loaded`.
   uint64_t noted_version_ = 0;
   std::optional<Proof> proof_;

@@ -26,6 +26,7 @@ class RestoreDesk {
   void Tick();
   void Describe(ShardReport& report);
 
+  bool standby() const { return committed_.standby(); }
   // Whether it must answer no read, and log no stamp.
   bool filling() const { return filling_; }
   bool refuses_reads() const { return filling_ || emptied_ || committed_.torn(); }
