@@ -10,7 +10,7 @@ A shard's next backup ships it while the first is cut off from the repository. A
 
 1. **A write is stalled if no byte has moved for 2 s** (`LogHeadway`). Bytes that an earlier try of the object has sent don't count, so a store that takes each body and then refuses it is a stall.
 2. **A backup also asks for help if it loses ground:** it has a backlog, and has shipped less in 10 s than its shards logged.
-3. **Only a backup that has had neither trouble for 4 s begins to stand in** (`StandIns`), and it gives up if it loses ground itself. After an outage that all shared, nobody stands in.
+3. **Only a backup that has had neither trouble for 4 s begins to stand in** (`StandIns`), and it gives up if it loses ground itself. After an outage that all shared, nobody stands in. If more than four backups have been cut off in the last minute, it takes a second for each of them.
 4. **A backup searches the repository again only for shards that are likely to have had a stand-in.**
 
 A socket takes megabytes at once, and a folder takes everything into its cache. So S3's sockets keep at most 128 KiB unsent (`TCP_NOTSENT_LOWAT`), and a log object in a folder is written back a megabyte at a time. What a proxy has buffered can't be seen. Rule 3 covers that, since backups that share a proxy share the false stall.
@@ -34,8 +34,10 @@ These were reasoned about, and not built.
 
 ## Cost
 
-A backup on too thin a link of its own is relieved after 10 s or more, and not after 2 s. If two backups are cut off and one recovers, it stands in for the other 4 s later than before.
+A backup on too thin a link of its own is relieved after 10 s or more, and not after 2 s. If two backups are cut off and one recovers, it stands in for the other 4 s later than before, or up to a minute if many were cut off.
 
-## A wrong guess
+## Wrong guesses
+
+At first 4 s were enough for any number of backups. That held with 48. With 96, and a mock that was short of CPU at first, the archive became readable and then fell two minutes behind, with 63 reads of each log object. We infer that the crowded store stalled each backup now and then, and that each stand-in's search for its chains crowded it more. With the longer wait, the lag stayed within 4 s at 1,700 requests a second, and within 7 s at 850, which kept the store full throughout. Each was one run.
 
 The first test of this passed on release 0.6.0. It measured the backlog by the bytes in the store, which the duplicates filled. It now goes by the lag.

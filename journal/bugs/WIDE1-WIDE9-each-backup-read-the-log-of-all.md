@@ -10,4 +10,4 @@ Area: archive. Kind: bug. State: fixed.
 
 **Fix.** [A backup reads only its own chains](../own-chains.md), and each of their objects once. One backup looks for rivals. A snapshot's draft names each share's objects. A restore packs what one walk has found.
 
-**Tests.** `ArchiveRequests.*`, `ArchiveRivals.*` and `ArchivePlans.*`.
+**Tests.** `ArchiveRequests.*`, `ArchiveRivals.*`, `StandIns.*` and `ArchivePlans.*`.

@@ -7,6 +7,10 @@ namespace {
 
 // After an outage of the place, all backups have tried again and been heard of by then.
 constexpr Duration kWellOffAfter = 4s;
+// A crowded place stalls each backup now and then, and every stand-in adds to the crowd by searching for its chains. So
+// the more backups have been cut off, the longer it takes to show that one is better off.
+constexpr Duration kWellOffAfterForEach = 1s;
+constexpr Duration kTroubleCountsFor = 60s;
 
 }  // namespace
 
@@ -14,11 +18,15 @@ void StandIns::Hear(const std::vector<NodeId>& cut_off, bool self_cut_off, Insta
   now_ = now;
   for (const NodeId node : cut_off) cut_off_at_[node] = now;
   if (self_cut_off) cut_off_at_[self_.node] = now;
-  std::erase_if(cut_off_at_, [now](const auto& entry) { return now - entry.second >= kWellOffAfter; });
+  std::erase_if(cut_off_at_, [now](const auto& entry) { return now - entry.second >= kTroubleCountsFor; });
 }
 
-bool StandIns::IsCutOff(NodeId node) const { return !IsWellOff(node) && cut_off_at_.at(node) == now_; }
-bool StandIns::IsWellOff(NodeId node) const { return !cut_off_at_.contains(node); }
+bool StandIns::IsCutOff(NodeId node) const { return cut_off_at_.contains(node) && cut_off_at_.at(node) == now_; }
+
+bool StandIns::IsWellOff(NodeId node) const {
+  const Duration least = std::max<Duration>(kWellOffAfter, kWellOffAfterForEach * std::ssize(cut_off_at_));
+  return !cut_off_at_.contains(node) || now_ - cut_off_at_.at(node) >= least;
+}
 
 std::vector<Process> StandIns::BackupsUp(ShardId shard) const {
   const std::optional<Placement>& active = map_.shards[shard].active;
