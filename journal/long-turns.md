@@ -45,3 +45,24 @@ even CPU time.
 `benchmarks/request_pairs.py` runs all 105 pairs of 14 kinds of request on one tag, at depths of 100 and of 1,000. With the four
 indexes in place, only pairs with large `GET`s grew by more than twice, and made long turns. We had blamed the walk in
 `PlainReads` for LIM1, but with that fixed the node still served 35 reads a second. Its page has the rest.
+
+## What it costs
+
+These are nanoseconds of the owner's loop for each write of `tercet bench`, old and new alternately, on four shared cores of a
+busy machine. The noise is larger than any difference.
+
+| Load | Release 0.6.0 | With the budget |
+|---|---|---|
+| `SET` | 1,933; 1,794; 1,594 | 1,634; 1,710; 1,579 |
+| Mostly `IFNEWER` and `SET` | 3,321; 3,039; 2,967 | 2,985; 2,806; 3,054 |
+
+## Where the rule does not hold yet
+
+No node was found down for any of these.
+
+- **One request is one piece.** The largest `MSET` still takes some hundreds of milliseconds.
+- **A backup applies all the records that it has read.** Under `MSET`s of 1,000 keys that pack well, it had turns of about 45 ms,
+  and a `PING` waited for 0.3 s. The write nodes had none of 25 ms.
+- **Reads that wait for holders are all looked at together.** With 400,000 cold `GET`s in flight and every holder paused for 4 s,
+  the owner had 33 turns of 25 to 138 ms. We think that `ReadQueue::Advance` makes them, but did not profile it.
+- **A gateway keeps its own bound,** `Session::YieldIfLong`, and a replay keeps its `Slicer`.
