@@ -10,24 +10,27 @@ import pytest
 import redis
 
 from clients.test_users import change_secret
-from ops.test_archive import ROWS, export, folder, follow_manual, load, read, refusal, small_cluster  # noqa: F401
+from ops.test_archive import (ROWS, export, folder, follow_manual, listing, load, read, refusal,  # noqa: F401
+                              small_cluster)
 from support.cluster import TERCET, Cluster, tercet
 
 
 def test_the_manuals_examples_work_as_written():
-    with small_cluster() as cluster, small_cluster("standby", shards=16) as standby:
+    with small_cluster() as cluster:
         load(cluster, ROWS)
         follow_manual("Start the archive")
-        follow_manual("Keep a second site", "Give the source a lease", "Switch sites")
-        assert export("--dir=standby") == export("--from=standby-history") == ROWS
-        assert "READONLY" in refusal("import", "--dir=cluster", "in.jsonl")
-        load(standby, {"new": {"value": "v"}})
-    with small_cluster("new-cluster"):
-        follow_manual("Recover from the loss of a site")
-        assert export("--dir=new-cluster") == ROWS
-    with small_cluster("past", shards=2):
-        follow_manual("Look at the past")
-        assert read("past.jsonl") == ROWS
+        # After a switch, these two would be refused the archive's latest second.
+        with small_cluster("new-cluster"):
+            follow_manual("Recover from the loss of a site")
+            assert export("--dir=new-cluster") == ROWS
+        with small_cluster("past", shards=2):
+            follow_manual("Look at the past")
+            assert read("past.jsonl") == ROWS
+        with small_cluster("standby", shards=16) as standby:
+            follow_manual("Keep a second site", "Give the source a lease", "Switch sites")
+            assert export("--dir=standby") == export("--from=standby-history") == ROWS
+            assert "READONLY" in refusal("import", "--dir=cluster", "in.jsonl")
+            load(standby, {"new": {"value": "v"}})
     assert not list(Path().glob("tercet-scratch-*"))
 
 
@@ -105,6 +108,23 @@ def test_an_export_of_a_site_that_takes_no_writes_says_so():
         assert "warning" not in cluster.run("export", "--out=out.jsonl").stderr
         cluster.run("demote")
         assert "was demoted" in cluster.run("export", "--out=out.jsonl").stderr
+
+
+def test_the_archive_of_a_replaced_site_does_not_pass_for_the_present():
+    with small_cluster() as cluster, small_cluster("standby") as standby:
+        leave_behind(cluster, standby)
+        assert listing("--from=history")["site"] == "open"
+        cluster.run("demote")
+        assert "was demoted" in tercet("export", "--from=history", "--at=latest", "--out=out.jsonl").stderr
+        with subprocess.Popen([TERCET, "restore", "--dir=standby", "--from=history", "--follow"]) as follower:
+            try:
+                standby.run("promote")
+            finally:
+                follower.kill()
+        refused = refusal("export", "--from=history", "--at=latest", "--out=out.jsonl")
+        assert "has been promoted" in refused
+        assert export("--from=history", "--at", refused.split("--at ")[1].split()[0]) == ROWS
+        assert "Site      replaced" in tercet("snapshot", "list", "--from=history").stdout
 
 
 def test_an_export_through_a_gateway_of_a_site_that_takes_no_writes_says_so():
