@@ -72,6 +72,8 @@ class ReadListener {
   // OnConfirmed follows, or else OnRead with an error or a `withheld` row. No client may see the value before.
   virtual bool OnFoundEarly(Ticket ticket, std::optional<std::string_view> value, LogIndex position) = 0;
   virtual void OnConfirmed(Ticket ticket) = 0;
+  // Whether a Get's large value is worth copying. If not, its row may be `withheld`.
+  virtual bool HasRoomFor(Ticket ticket, size_t bytes) = 0;
 };
 
 // Gets the current rows of an update's keys, and returns the changes to make, which may be none. What they point at
@@ -120,6 +122,8 @@ class Backend {
   // The time of day that the slot's shard has logged, which is ahead of Time() if the clocks have been set back. It is
   // exact inside a `decide` that `counts_from_now`.
   virtual UnixMs LoggedWall(Slot /*slot*/) { return 0; }
+  // The time by which the slot's keys expire, if its shard is a standby's. Otherwise zero.
+  virtual UnixMs HeldWall(Slot /*slot*/) { return 0; }
 
   // Changes keys of one slot, atomically and without looking at them. The mutations are copied.
   // Requires: a mutation with a deadline is the only one.

@@ -190,6 +190,12 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
     listener.OnRead({&ticket, 1}, Fail(NotHere()));
   }
   TimeOfDay Time() override { return TimeOfDayAt(node_); }
+  UnixMs HeldWall(Slot slot) override {
+    const size_t shards = node_.map().shards.size();
+    OwnedShard* owned = shards == 0 ? nullptr : shards_.Find(ShardOf(slot, shards));
+    return owned != nullptr && owned->restore_desk().standby() && owned->top() != nullptr ? owned->top()->time().wall
+                                                                                          : 0;
+  }
   UnixMs LoggedWall(Slot slot) override {
     const size_t shards = node_.map().shards.size();
     return shards == 0 ? 0 : LoggedWallOf(ShardOf(slot, shards)).value_or(0);
@@ -293,15 +299,11 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
     return shard >= map.shards.size() || OwnedElsewhere(map, shard, node_.peers.self().node) ? nullptr : &Of(shard);
   }
 
-  // Any other request is an order, and needs an admin key.
-  static bool OnlyLooks(const auto& /*request*/) { return false; }
-  static bool OnlyLooks(const restore::Inspect& request) { return request.ask == 0; }
-
+  // Even a request that only looks needs an admin key, so that a command learns of every refusal before it acts.
   template <class... Requests>
   void ServeAtDesk() {
     const auto serve = [this](const Process& from, const auto& request, RestoreDesk::Done respond) {
-      const bool looks = OnlyLooks(request);
-      if (const Result<> may = looks ? Result<>() : node_.peers.CheckAdmin(); !may) return respond(Fail(may.error()));
+      if (const Result<> may = node_.peers.CheckAdmin(); !may) return respond(Fail(may.error()));
       OwnedShard* owned = Route(request.shard);
       owned != nullptr ? owned->restore_desk().Handle(from.node, request, std::move(respond))
                        : respond(Fail(NotHere()));
@@ -394,7 +396,7 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
     AdvanceWaiting();
     if (accepting() && std::exchange(was_full_, false)) outcomes_.listener().OnAccepting();
     if ((waiting_.empty() && !was_full_) || std::exchange(queue_timer_set_, true)) return;
-    node_.runtime.After(kQueueTick, life_.Bind([this] {
+    node_.runtime.After(context_.share_of_waiting.spent() ? Duration() : kQueueTick, life_.Bind([this] {
       queue_timer_set_ = false;
       turn_ = node_.runtime.Random() >> 1;
       AdvanceQueues();
