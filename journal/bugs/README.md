@@ -38,7 +38,6 @@ Each page says what was tried, or that nothing was. The [README](../../docs/know
 | GATE10 | [An idle gateway with little memory closes a watch](GATE10-an-idle-gateway-with-little-memory-closes-a-watch.md) |
 | GATE13 | [One client's unread replies slow the others' writes](GATE13-one-clients-unread-replies-slow-the-others-writes.md) |
 | CN4 | [phpredis hides a refused transaction](CN4-phpredis-hides-a-refused-transaction.md) |
-| CN7 | [A denied MULTI lets its writes run one by one](CN7-a-denied-multi-lets-its-writes-run-one-by-one.md) |
 | LOG4 | [A backup gives up a long read of one tag](LOG4-a-backup-gives-up-a-long-read-of-one-tag.md) |
 | CN5 | [A count of a million fresh keys runs out of time](CN5-a-count-of-a-million-fresh-keys-runs-out-of-time.md) |
 | LOG5 | [Backup reads hide that the lease has run out](LOG5-backup-reads-hide-that-the-lease-has-run-out.md) |

@@ -99,7 +99,8 @@ def test_each_account_is_refused_all_but_its_own(demo, user, way):
     assert allowed < {name for name, *_ in table}
     for row in table:
         own, foreign = example(*row, "{m1}:a"), example(*row, "{tariff}:a")
-        assert ("NOPERM" not in str(ask(own))) == (row[0] in allowed), own
+        reply = ask(own, ["PING"]) if row[0] == "multi" else ask(own)  # The commands behind it get its denial.
+        assert ("NOPERM" not in str(reply)) == (row[0] in allowed), own
         if own != foreign:
             assert ask(foreign).startswith("NOPERM"), foreign
             assert ask(["MULTI"], foreign).startswith("NOPERM"), foreign

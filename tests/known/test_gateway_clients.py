@@ -8,7 +8,7 @@ import threading
 import time
 
 from known.marks import known, promised
-from known.sites import Site, connect, must, stand_still, users
+from known.sites import Site, connect, must, stand_still
 from known.wire import MIB, Link, names, refusals
 from ops.gateways import by_hand
 from support.needs import need
@@ -95,14 +95,3 @@ def test_phpredis_learns_that_its_transaction_was_refused(in_memory):
         told = subprocess.check_output(["php", "-r", PHP, str(site.port)], text=True)
         with connect(site) as link:
             promised(told or must(link, [("GET", "k")]) == [b"1"], "a write was dropped with no error")
-
-
-@known("CN7", seconds=5)
-def test_a_denied_multi_runs_none_of_its_writes(in_memory):
-    rules = "%W~{m* +set +delifnewer +@connection -@admin +cluster +info versioned-only"  # As in docs/security.md.
-    with Site(in_memory, **users(in_memory, ingest=rules)) as site, connect(site, "ingest") as ingest, \
-            connect(site) as reader:
-        replies = ingest.pipeline([("MULTI",), ("SET", "{m1}:kwh", 1042, "IFNEWER", 5), ("SET", "{m1}:at", 5),
-                                   ("EXEC",)])
-        assert refusals(replies[-1:])
-        promised(must(reader, [("GET", "{m1}:kwh")]) == [None], "half of a refused transaction was stored")

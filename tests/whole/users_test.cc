@@ -42,6 +42,18 @@ TEST_F(Keyrings, ConditionsNeedNoRightToWatchAndDoNotWidenVersionedOnly) {
   EXPECT_EQ(exec({"GET", "{t}w"}, {"EXEC", "IFNEWER", "{t}w", "1"}), "[v]");
 }
 
+TEST_F(Keyrings, ADeniedMultiRunsNoneOfItsCommandsAndCanBeEnded) {
+  Spread(users, "user app on >old ~* +@all -multi -exec -discard");
+  for (const std::string end : {"EXEC", "DISCARD"}) {
+    app.Call({"MULTI"});
+    EXPECT_THAT(app.Call({"SET", "k", "v"}), ContainsRegex("^-NOPERM.*'multi'"));
+    app.Call({end});
+    EXPECT_EQ(app.Call({"GET", "k"}), "(nil)");
+    EXPECT_THAT(Exchange(cluster.OwnerOf("k"), "AUTH app old\r\nMULTI\r\nSET k v\r\n" + end + "\r\nGET k\r\n"),
+                AllOf(ContainsRegex("\n-NOPERM.*'multi'"), EndsWith("\r\n$-1\r\n")));
+  }
+}
+
 TEST_F(Keyrings, WaitingScansAreJudgedAgainWhenRightsNarrow) {
   Spread(users, "user app on >old ~{t}* +@all scan-rate=100kB");
   ASSERT_EQ(app.Call({"MSET", "{t}a", std::string(5000, 'v'), "{t}b", std::string(5000, 'v')}), "OK");

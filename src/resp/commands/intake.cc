@@ -87,13 +87,26 @@ bool Intake::Take(const Command* command, Args args) {
   return true;
 }
 
-// A gateway wraps a WATCH in MULTI too. And were its MULTI denied, the commands behind would run one by one.
+// Behind a refused MULTI, commands would run one by one. So a denied one opens a spoilt transaction, whose commands get
+// the error. A gateway wraps a WATCH in MULTI too, and has judged its client's own.
 bool Intake::CheckRights(const Command& command, Args args) {
   if (client_.via_gateway && OpensOrEndsMulti(command) && args.size() == 1) return true;
+  if (multi_ && multi_->spoilt && !client_.via_gateway && command.group != Group::kLogin) {
+    constexpr std::array<std::string_view, 1> kMulti{"multi"};
+    if (const std::optional<Denial> of_multi = DenialOf(*FindCommand(kMulti[0]), kMulti)) {
+      if (command.verb != Verb::kDiscard) Reject(command, of_multi->error);
+      return command.verb == Verb::kDiscard;
+    }
+  }
   const std::optional<Denial> denial = DenialOf(command, args);
   if (!denial) return true;
   denials_.Add(*denial, client_.permit->user(), client_, in_transaction(), runtime_.WallClock());
-  Reject(command, denial->error);
+  if (command.verb == Verb::kMulti && !multi_) {
+    Run(command, args);
+    SpoilTransaction();
+  } else {
+    Reject(command, denial->error);
+  }
   return false;
 }
 

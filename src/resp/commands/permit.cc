@@ -72,8 +72,7 @@ std::optional<Denial> Permit::Check(const Command& command, Args args, bool in_t
   const size_t place = PrivilegeOf(command, args);
   const CommandPrivilege& privilege = AllPrivileges()[place];
   if (!allowed_[place]) return Lacking(privilege);
-  // A library that reconnects may send the rest of a transaction by itself, or send it without its watch. MULTI itself
-  // is allowed: were it denied, the writes behind it would run one by one.
+  // A library that reconnects may send the rest of a transaction by itself, or send it without its watch.
   if (rights_.versioned_only && command.group == Group::kWrite &&
       (in_transaction || !IsHarmlessToRepeat(command, args))) {
     return Denial{kCommand, privilege.name,
