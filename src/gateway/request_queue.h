@@ -59,10 +59,6 @@ class RequestQueue {
   }
   // When an order last waited for anything but an overloaded node.
   Instant outage_at() const { return outage_at_; }
-  // A scan may wait for an owner that is down at another node, which does not say so.
-  void LookForOutageBehindScans() {
-    if (scans_under_way_ > 0 && !router_.ReachesEveryOwner()) outage_at_ = context_.now;
-  }
   // How long the oldest order has been at a node that answers. Zero for a scan, which may take long by itself.
   Duration WaitAtNode();
   OutageClock& outage_clock() { return outage_clock_; }

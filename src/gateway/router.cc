@@ -67,13 +67,6 @@ bool Router::ReachesDoubts() {
   return std::ranges::all_of(doubts_, [this](Slot slot) { return Choose({.slot = slot}, nullptr).link != nullptr; });
 }
 
-bool Router::ReachesEveryOwner() {
-  bool reaches = true;  // The search goes on, so that all links open at once.
-  for (ShardId shard = 0; shard < context_.routing_table.shard_count(); ++shard)
-    reaches = ToOwner(shard, 0).link != nullptr && reaches;
-  return reaches;
-}
-
 std::string Router::Obstacle(const Route& route) const {
   if (route.awaited != nullptr && !link_pool_->hopeless()) {
     // After -WRONGPASS, a library would log in again, which the other nodes allow, and repeat its pipeline.

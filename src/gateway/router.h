@@ -56,7 +56,6 @@ class Router {
   const std::set<Slot>& doubts() const { return doubts_; }
   // Whether each of those has an owner with a link that is ready, which has then ended any that was given up.
   bool ReachesDoubts();
-  bool ReachesEveryOwner();
 
  private:
   static constexpr uint8_t kBackupFlags = link::kFromBackup | link::kLocal;

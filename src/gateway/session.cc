@@ -328,7 +328,6 @@ void Session::ReleaseReplies() {
                                      (paused_ && !draining_since_) || dispatcher_.has_local_task()},
                                     context_.options.deadline, context_.now,
                                     [this] { return context_.shared.socket_inspector->HasInput(*stream_); });
-  if (goes_on && call_.IsOnlySlow(orders().outage_at(), context_.now)) orders().LookForOutageBehindScans();
   const bool only_slow =
       !dispatcher_.connection_tracker().listening() && call_.IsOnlySlow(orders().outage_at(), context_.now);
   if (goes_on && !only_slow && !input_ended_ && !dropping_ && orders().HasRoomToKeep())

@@ -101,9 +101,10 @@ std::string SelfProbe::DiskError() const {
   return failing_work_ ? "reads, writes or syncs of its files keep failing, and its log says how" : "";
 }
 
+// Only beats count, since a probe that has ended waits for the loop too.
 Duration SelfProbe::ProbeWait() const {
   const Instant now = runtime_.Now();
-  return now - disk_probed_at_.value_or(now);
+  return std::min<Duration>(now - disk_probed_at_.value_or(now), kBeat * (beats_ - disk_probed_in_beat_ + 1));
 }
 
 bool SelfProbe::Recurred(std::string_view event, uint64_t& seen) const {
@@ -158,6 +159,7 @@ void SelfProbe::Beat() {
 // On the log's thread, whose hanging matters most, and where no crowd of reads or merges can be ahead of it.
 void SelfProbe::ProbeLogDisk() {
   disk_probed_at_ = runtime_.Now();
+  disk_probed_in_beat_ = beats_;
   runtime_.Compute(
       Pool::kLog, [&disk = runtime_.log_disk()] { return WriteAndSync(disk); },
       life_.Bind([this](const Result<>& written) {

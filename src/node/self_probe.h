@@ -91,6 +91,7 @@ class SelfProbe {
   Instant trial_until_;
 
   std::optional<Instant> disk_probed_at_;  // While a probe is under way.
+  size_t disk_probed_in_beat_ = 0;
   Failures log_disk_failures_, data_disk_failures_;
   bool probing_data_disk_ = false;
   // A disk may pass the probe and yet fail real work.
