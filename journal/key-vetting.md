@@ -23,9 +23,21 @@ All were judged by reading, against the manual's procedures. Only the last was b
 | Keep such a node out of the cluster | After a power cut its log may be needed, so a typing error would stop shards. |
 | **Vet a process when it comes up** | Chosen. |
 
-A process is **vetted** once it has had the file of most, while most nodes were heard. It stays so through later
-changes, until it restarts or is found down. Until then it lets nobody in whenever it differs. It still votes and holds
-files. The node carries the mark, so a new leader in the middle of a rollout holds nobody back.
+A process is **vetted** once it has had the file of over half of the listed write nodes and backups. It stays so through
+later changes, until it restarts or is found down. Until then it lets nobody in whenever it differs. It still votes and
+holds files. The node carries the hash that most had at its last vetting. While that is still theirs it has missed no
+change, so a new leader in the middle of a rollout holds nobody back.
+
+## What a second tester broke
+
+A tester (a model) who had written none of it found four holes in the first version, each twice on real processes.
+
+| Id | What it did | Cause | Now |
+|---|---|---|---|
+| TA1 | Changed the file only where clients are served. The old node was let in, and restarted sound ones were held. | Controllers and merge nodes voted, with files that status does not compare. | They only break ties. |
+| TA5 | Started the old node and the merge nodes first. It vetted itself. | "Most are heard" counted nodes that could put up no candidate. | Vetting takes a majority of one fixed electorate. |
+| TA4 | Had the frozen node return as the leader changed. | The node carried a plain flag, which only the last leader knew to be void. | The mark names a hash. A lifetime for the flag would have been one more timer. |
+| TA2 | Went back to a controller of 0.6.0, which gave the held node shards for good. | No verdict left the last one standing. | An answer with no verdict clears it. |
 
 ## Details that matter
 

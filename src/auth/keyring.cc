@@ -108,7 +108,7 @@ KeyringState Keyring::state() const {
                      .file_check = file_check_,
                      .watchers_check = watchers_check_,
                      .admins = admins_,
-                     .vetted = vetted_};
+                     .vetted_under = vetted_under_};
   for (const Watched* file : {&users_file_, &secret_file_, &admins_file_}) {
     if (state.complaint.empty()) state.complaint = file->complaint;
   }
@@ -116,7 +116,7 @@ KeyringState Keyring::state() const {
 }
 
 void Keyring::Heed(const KeyringVerdict& verdict) {
-  vetted_ = verdict.vetted;
+  vetted_under_ = verdict.vetted_under;
   if (std::exchange(outdated_, verdict.outdated) == verdict.outdated) return;
   outdated_ ? runtime_.Log(Severity::kError, kOutdatedUsers)
             : runtime_.Log(Severity::kInfo, "this process has the cluster's users now, and lets them in");

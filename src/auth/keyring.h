@@ -79,7 +79,7 @@ class Keyring {
   uint32_t secret_check_ = 0;
   uint32_t file_check_ = KeyringState::kNoUsers;
   uint32_t watchers_check_ = KeyringState::kNoUsers;
-  bool vetted_ = false;
+  uint32_t vetted_under_ = 0;
   bool outdated_ = false;
   Watched secret_file_;
   Watched users_file_;

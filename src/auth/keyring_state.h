@@ -20,15 +20,16 @@ struct KeyringState {
   uint32_t file_check = 0;          // Of all its users.
   uint32_t watchers_check = 0;      // Of those who may see status.
   std::vector<std::string> admins;  // Sorted.
-  bool vetted = false;              // As in the last KeyringVerdict.
+  uint32_t vetted_under = 0;        // As in the last KeyringVerdict.
 
   friend bool operator==(const KeyringState&, const KeyringState&) = default;
 };
 
 // What the leader makes of that. control/members/key_vetting.h has the rules.
 struct KeyringVerdict {
-  bool vetted = false;    // It has had the cluster's users since it came up, so it may be early or late with a change.
-  bool outdated = false;  // It has not, and lets nobody in.
+  // The hash that most had when it was last known to have missed no change of theirs. Zero if it never was, or has.
+  uint32_t vetted_under = 0;
+  bool outdated = false;  // It lets nobody in.
   // The keys that may give orders, unless no process has an admins file.
   std::optional<std::vector<std::string>> admins;
 };

@@ -118,7 +118,9 @@ void Reporter::OnAnswer(uint64_t sequence, AskedAt asked, Result<CheckInReply> r
   last_reply_ = std::move(*reply);
   if (last_reply_.lease) hooks_.leased(asked, *last_reply_.lease);
   if (last_reply_.archive) hooks_.archive(*last_reply_.archive);
-  if (last_reply_.keyring) hooks_.keyring(*last_reply_.keyring);
+  // A leader of an earlier release has no verdict, and gives shards whatever the last one said.
+  if (last_reply_.keyring || last_reply_.verdict == Verdict::kAccepted)
+    hooks_.keyring(last_reply_.keyring.value_or(auth::KeyringVerdict()));
   if (last_reply_.verdict == Verdict::kAskAgain) SendAfter(kHurriedInterval);
   dismissed_ = last_reply_.verdict == Verdict::kRefused;
   // A removed process goes on reporting, to remind a leader whose etcd has forgotten.

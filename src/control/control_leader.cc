@@ -268,7 +268,7 @@ CheckInReply ControlLeader::Answer(const CheckIn& check_in) {
   if (auto reply = Admit(check_in)) return std::move(*reply);
   Node& node = members_.Of(check_in.node.process.node);
   CheckInReply reply = Hear(node, check_in);
-  if (node.reported()) reply.keyring = members_.JudgeKeyring(node);
+  reply.keyring = members_.JudgeKeyring(node, check_in.report.keyring);
   // This very report may have completed the list of nodes.
   reply.rebuilding = stage_ < Stage::kListening || !cluster_.knows_all_nodes;
   configurator_.EnforceStored();  // No node learns of a version before the map has its settings.

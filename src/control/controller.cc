@@ -125,8 +125,9 @@ class Service : public Controller {
   // Only a leader knows the others' files.
   void JudgeOwnKeyring() {
     const auth::KeyringState own = keyring_.state();
-    auth::KeyringVerdict verdict{.vetted = own.vetted};
-    if (leader_) verdict = leader_->key_vetting().Judge(own, own.vetted, /*serves_clients=*/false);
+    auth::KeyringVerdict verdict{.vetted_under = own.vetted_under};
+    stayed_up_ = stayed_up_ && leader_ != nullptr;
+    if (leader_) verdict = leader_->key_vetting().Judge(own, /*serves_clients=*/false, stayed_up_);
     keyring_.Heed(verdict);
     peers_.SetClustersAdmins(std::move(verdict.admins));
   }
@@ -150,6 +151,7 @@ class Service : public Controller {
     elected_ = true;
     if (!election_.resumed()) inherited_epochs_.Forfeit();
     registry_->List(std::string(kStatePrefix), term_.Bind([this, election_key](const auto& items) {
+      unloaded_since_ = items ? std::nullopt : std::optional(unloaded_since_.value_or(runtime_.Now()));
       if (items) {
         Lead(election_key, *items);
       } else {
@@ -248,6 +250,7 @@ class Service : public Controller {
   void Retire() {
     if (leader_ && leader_->version() != 0) guard_.Pass();
     elected_ = false;
+    unloaded_since_.reset();
     term_.Reset();
     guard_.EndTerm();
     if (leader_ && leader_->acting()) inherited_epochs_.Leave(leader_->OwnEpochs(), election_.renewed_at());
@@ -268,7 +271,10 @@ class Service : public Controller {
     if (!elected_) reachability_poll_.Plead(node, plea);
   }
 
-  Duration StalledFor() const { return metadata_store_ ? metadata_store_->stalled_for() : Duration(); }
+  Duration StalledFor() const {
+    if (unloaded_since_) return runtime_.Now() - *unloaded_since_;
+    return metadata_store_ ? metadata_store_->stalled_for() : Duration();
+  }
 
   size_t Audience() const {
     if (!elected_) return reachability_poll_.reached();
@@ -345,6 +351,8 @@ class Service : public Controller {
   HttpServer http_;
   std::list<Callback<HttpResponse>> await_status_;
   std::unique_ptr<FrontDoor> door_;
+  bool stayed_up_ = false;                 // See KeyVetting.
+  std::optional<Instant> unloaded_since_;  // It is elected, and has failed to read etcd.
   bool elected_ = false;
   bool ready_ = false;
   std::unique_ptr<MetadataStore> metadata_store_;

@@ -65,8 +65,10 @@ class FakeEtcd {
     Isolate(name, true);
     stranded_.insert(name);
   }
-  // That client's transactions on the cluster's state time out, as large packets do behind a wrong MTU.
-  void DropWritesOf(const std::string& name) { dropping_writes_.insert(name); }
+  // That client's calls on the cluster's state time out, as large packets do behind a wrong MTU.
+  void DropLargeCallsOf(const std::string& name) { narrow_.insert(name); }
+  // Every write times out, while reads and keepalives are prompt.
+  void SetWritesHang(bool hang) { writes_hang_ = hang; }
   // The calls of the client that has the host's name then wait behind all else that the host sends.
   void ShareUplink(const Host& host) { uplinks_[host.name()] = &host; }
   // That share of the calls times out, half of them after taking effect.
@@ -97,14 +99,12 @@ class FakeEtcd {
         : etcd_(etcd), runtime_(runtime), name_(std::move(name)) {}
 
     void List(std::string prefix, Callback<Result<std::vector<Item>>> done) override {
+      if (kState.starts_with(prefix) && Narrow()) return TimeOut(std::move(done));
       Call([this, prefix = std::move(prefix)] { return etcd_.List(prefix); }, std::move(done));
     }
     void Commit(std::vector<Expect> expects, std::vector<Change> changes, Callback<Result<int64_t>> done) override {
-      if (etcd_.dropping_writes_.contains(name_) && !changes.empty() && changes.front().lease == 0) {
-        return runtime_.After(kCallTimeout, life_.Bind([done = std::move(done)]() mutable {
-          done(Fail(Code::kTimeout, "etcd did not answer"));
-        }));
-      }
+      const bool large = !changes.empty() && changes.front().key.starts_with(kState);
+      if (!changes.empty() && (etcd_.writes_hang_ || (large && Narrow()))) return TimeOut(std::move(done));
       Call(
           [this, expects = std::move(expects), changes = std::move(changes)] { return etcd_.Commit(expects, changes); },
           std::move(done));
@@ -134,6 +134,15 @@ class FakeEtcd {
     }
 
    private:
+    static constexpr std::string_view kState = "/tercet/state/";
+
+    bool Narrow() const { return etcd_.narrow_.contains(name_); }
+    template <class Done>
+    void TimeOut(Done done) {
+      runtime_.After(kCallTimeout, life_.Bind([done = std::move(done)]() mutable {
+        done(Fail(Code::kTimeout, "etcd did not answer"));
+      }));
+    }
     template <class Work, class Done>
     void Call(Work work, Done done) {
       const auto uplink = etcd_.uplinks_.find(name_);
@@ -254,7 +263,8 @@ class FakeEtcd {
   unsigned lost_percent_ = 0;
   std::set<std::string> isolated_;
   std::set<std::string> stranded_;
-  std::set<std::string> dropping_writes_;
+  std::set<std::string> narrow_;
+  bool writes_hang_ = false;
   uint64_t commits_ = 0;
 };
 

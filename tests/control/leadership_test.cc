@@ -62,18 +62,40 @@ TEST_F(Leadership, LeaderThatIsStoppedIsSucceededBeforeItsLeaseWouldEnd) {
 
 TEST_F(Leadership, LeaderWhoseWritesDoNotReachEtcdMakesWay) {
   const unsigned old = rig.Leader().value();
-  rig.etcd.DropWritesOf(rig.controller(old).name());
+  rig.etcd.DropLargeCallsOf(rig.controller(old).name());
   ExpectFailoverWithin(8s);
   EXPECT_NE(rig.Leader(), old);
   EXPECT_TRUE(rig.AwaitHealthy(30s));
   ExpectEtcdHasWhatServes();
 }
 
+TEST_F(Leadership, SoDoesOneThatIsElectedAndCannotReadEtcd) {
+  const unsigned old = rig.Leader().value();
+  const unsigned sound = (old + 2) % 3;
+  rig.etcd.DropLargeCallsOf(rig.controller((old + 1) % 3).name());
+  rig.controller(sound).Pause(true);
+  const uint64_t elections = rig.world.counter("control.elected");
+  rig.StopController(old);
+  ASSERT_TRUE(rig.Await([&] { return rig.world.counter("control.elected") > elections; }, 5s));
+  rig.controller(sound).Pause(false);
+  ExpectFailoverWithin(20s);
+  EXPECT_EQ(rig.Leader(), sound);
+}
+
+TEST_F(Leadership, LeaderStaysWhileEtcdIsSlowToWriteForAll) {
+  const unsigned leader = rig.Leader().value();
+  rig.etcd.SetWritesHang(true);
+  rig.Kill("write-1");
+  EXPECT_FALSE(rig.Await([&] { return rig.Leader() != leader; }, 20s));
+  rig.etcd.SetWritesHang(false);
+  EXPECT_TRUE(rig.Await([&] { return rig.Owned("write-1") == 0; }, 5s));
+}
+
 TEST_F(Leadership, TheLastControllerKeepsTheLeadThoughItCannotWriteAndSaysSo) {
   const unsigned only = rig.Leader().value();
   for (const unsigned other : {1, 2}) rig.controller((only + other) % 3).Kill();
   rig.world.RunFor(5s);
-  rig.etcd.DropWritesOf(rig.controller(only).name());
+  rig.etcd.DropLargeCallsOf(rig.controller(only).name());
   rig.Kill("write-1");
   EXPECT_FALSE(rig.Await([&] { return rig.Leader() != only; }, 20s));
   EXPECT_THAT(rig.Get(only, "/health"), HasSubstr("etcd stores none of this leader's writes"));

@@ -82,6 +82,42 @@ TEST_F(SkippedNode, TheFirstToStartAfterAStopOfAllDoesNotSetTheRule) {
   ExpectService(renewed);
 }
 
+TEST_F(SkippedNode, NorDoesOneThatIsUpWithTheMergeNodesAlone) {
+  Spread(users, kBefore);
+  for (const std::string& name : cluster.Nodes()) cluster.host(name).Kill();
+  ChangeUsersBut("write-2");
+  for (const char* name : {"write-2", "merge-1", "merge-2", "backup-1"}) {
+    users[name] = name == std::string("backup-1") ? kAfter : kBefore;
+    Start(name);
+    world.RunFor(3s);
+  }
+  for (const char* name : {"write-1", "backup-2"}) Start(name);
+  world.RunFor(30s);
+  ExpectTheLeaverShutOut();
+}
+
+TEST_F(SkippedNode, ProcessesThatServeNoClientsOutvoteNoneThatDo) {
+  Spread(users, kBefore);
+  cluster.host("write-2").Kill();
+  for (const char* name : {"write-1", "backup-1", "backup-2"}) users[name] = kAfter;
+  world.RunFor(5s);
+  for (const char* name : {"write-2", "write-1"}) Start(name);
+  world.RunFor(30s);
+  EXPECT_EQ(HttpStatus("write-1", "/ready"), "200");
+  EXPECT_EQ(HttpStatus("write-2", "/ready"), "503");
+}
+
+TEST_F(SkippedNode, OneThatReturnsToANewLeaderIsHeldToo) {
+  Spread(users, kBefore);
+  cluster.host("write-2").Pause(true);
+  world.RunFor(10s);
+  ChangeUsersBut("write-2");
+  Start("control-1");
+  cluster.host("write-2").Pause(false);
+  world.RunFor(10s);
+  ExpectTheLeaverShutOut();
+}
+
 TEST_F(SkippedNode, ALeaderThatWasSkippedShowsNoStatusToAUserWhoIsGone) {
   Spread(users, kBefore);
   cluster.host("control-1").Kill();

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -14,7 +13,7 @@ namespace tercet::control {
 
 // Keeps a process whose files were skipped by a change from undoing that change.
 //  - One that comes up with other users than most lets nobody in, until it has theirs. One that has stayed up may
-//    differ, since no change reaches all machines at once.
+//    differ, since no change reaches all machines at once. "Most" are those of the nodes that serve clients.
 //  - An admin key gives orders only while most of the processes with an admins file list it.
 class KeyVetting {
  public:
@@ -23,27 +22,26 @@ class KeyVetting {
 
   // Some process's files or presence may have changed.
   void Recount() { counted_ = false; }
+  // `stayed_up` is kept for each process between calls: this leader has vetted it, and has not found it down since.
   // One that does not serve clients is judged only by the users who may see status.
-  auth::KeyringVerdict Judge(const auth::KeyringState& state, bool vetted, bool serves_clients);
+  auth::KeyringVerdict Judge(const auth::KeyringState& state, bool serves_clients, bool& stayed_up);
 
  private:
-  // How many processes have each hash.
-  struct Tally {
-    std::map<uint32_t, size_t> votes;
-    uint32_t usual = 0;  // The hash of the most, of those that a node which serves clients has. Zero in a tie.
-
-    void Elect(const std::vector<uint32_t>& candidates);
+  struct Usual {
+    uint32_t check = 0;        // Of the most nodes that are heard. Other processes break a tie, or else it is zero.
+    bool of_majority = false;  // Over half of all listed nodes that serve clients have it.
   };
 
   void Count();
+  Usual Elect(uint32_t auth::KeyringState::*check) const;
+  bool Heard(const Node& node) const;
 
   const Roster& roster_;
   const Detector& detector_;
   const ControlWatch& watch_;
   bool counted_ = false;
-  bool most_are_heard_ = false;
-  Tally users_;
-  Tally watchers_;
+  Usual users_;
+  Usual watchers_;
   std::optional<std::vector<std::string>> admins_;
 };
 

@@ -71,11 +71,10 @@ void Membership::OnReport(Node& node, const CheckIn& check_in) {
   if (leaves) Refresh(node);
 }
 
-auth::KeyringVerdict Membership::JudgeKeyring(Node& node) {
-  const auth::KeyringState& state = node.report.keyring;
+auth::KeyringVerdict Membership::JudgeKeyring(Node& node, const auth::KeyringState& state) {
   const Role role = node.info().role;
-  auth::KeyringVerdict verdict = key_vetting_.Judge(state, node.vetted.value_or(state.vetted), ServesClients(role));
-  node.vetted = verdict.vetted && detector_.Of(node.id()).health != Detector::Health::kDown;
+  auth::KeyringVerdict verdict = key_vetting_.Judge(state, ServesClients(role), node.stayed_up);
+  node.stayed_up = node.stayed_up && detector_.Of(node.id()).health != Detector::Health::kDown;
   if (std::exchange(node.outdated, verdict.outdated) != verdict.outdated) Refresh(node);
   if (role != Role::kWrite) verdict.admins.reset();
   return verdict;
@@ -186,7 +185,7 @@ void Membership::RefreshChanged() {
   for (const NodeId id : std::exchange(changed_, {})) {
     shards_.OnFinding(id);
     if (Node* node = roster_.Find(id)) {
-      if (detector_.Of(id).health == Detector::Health::kDown) node->vetted = false;
+      if (detector_.Of(id).health == Detector::Health::kDown) node->stayed_up = false;
       Refresh(*node);
       publisher_.SetNode(InfoOf(*node));
     }

@@ -39,8 +39,7 @@ class Membership {
   // As Roster::Admit, once the node gives the right name, machine and zone.
   std::optional<CheckInReply> Admit(const CheckIn& check_in);
   void OnReport(Node& node, const CheckIn& check_in);
-  // By its last report.
-  auth::KeyringVerdict JudgeKeyring(Node& node);
+  auth::KeyringVerdict JudgeKeyring(Node& node, const auth::KeyringState& state);
   bool TakeTurnToMove(const Node& node) { return machines_.TakeTurnToMove(node); }
   void OnLinkBroken(NodeId node) { detector_.OnLinkBroken(node); }
   // These list nodes that only others have spoken of.

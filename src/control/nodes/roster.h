@@ -35,8 +35,7 @@ struct Node {
   NodeReport report;              // The last, without its shards.
   Meter writes, write_bytes, reads, refused_writes, copied_bytes, hand_off_bytes, merged_bytes, client_bytes;
   CopyPace copy_pace;
-  // As in KeyringVerdict. The first is unknown until the node has reported, or has been found down.
-  std::optional<bool> vetted;
+  bool stayed_up = false;  // See KeyVetting.
   bool outdated = false;
 
   const NodeInfo& info() const { return record.info; }

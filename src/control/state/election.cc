@@ -77,9 +77,7 @@ void Election::Tick() {
     line_ = {term_};
     EndTerm("etcd has not renewed its lease", runtime_.Now());
   }
-  // Keepalives and reads of the election key are small, and may pass where the leader's writes don't.
-  if (lease_ && hooks_.stalled_for() > kLongestStall + Slack())
-    StepDown("etcd has stored none of its writes for seconds; check the link to etcd, and its MTU", 2 * kLease);
+  if (lease_ && hooks_.stalled_for() > kLongestStall + Slack()) MakeWayIfEtcdIsPrompt();
   if (lease_) Renew();
   if (staking_ && staked_lease_) registry_.RenewLease(*staked_lease_, [](const Result<>&) {});
   if (registry_.read_time() > kSlow)
@@ -164,6 +162,7 @@ void Election::Follow(const Registry::Item* holder, const Registry::Item* challe
     revision_ = claim.revision;
     resumed_ = std::exchange(line_, {}).contains(term_);
     outbid_since_.reset();
+    probing_ = false;
     renewed_at_ = asked;
     runtime_.Count("control.elected");
     runtime_.Log(Severity::kInfo, "leading");
@@ -195,6 +194,17 @@ void Election::Stake(const std::string& key, const Registry::Item* former,
     registry_.Commit({{key, revision}}, {{key, claim, *lease}}, round_.Bind(std::move(done)));
   };
   registry_.GrantLease(kLease + Slack(), round_.Bind(std::move(granted)));
+}
+
+// Small calls may pass where the leader's large ones don't. If a small write is slow too, no successor would do better.
+void Election::MakeWayIfEtcdIsPrompt() {
+  if (std::exchange(probing_, true)) return;
+  const std::string no_key = fmt::format("{}probe", kElectionPrefix);
+  registry_.Commit({}, {{no_key}}, round_.Bind([this, asked = runtime_.Now()](const Result<int64_t>& written) {
+    probing_ = false;
+    if (written && runtime_.Now() - asked < kSlow && hooks_.stalled_for() > kLongestStall)
+      StepDown("only its small calls to etcd pass; check the link to etcd, and its MTU", 2 * kLease);
+  }));
 }
 
 void Election::Renew() {

@@ -16,7 +16,7 @@ namespace tercet::control {
 // the timers here decide only how soon a successor takes over.
 class Election {
  public:
-  // A leader that can read etcd and store nothing for this long makes way.
+  // A leader that is stalled for this long makes way, unless etcd itself is slow.
   static constexpr Duration kLongestStall = 4s;
 
   struct Hooks {
@@ -28,7 +28,7 @@ class Election {
     Function<bool(uint64_t)> deserted;
     // Fails while this controller must neither stand nor follow, as the election may be another cluster's.
     Function<Result<>()> eligible;
-    // As MetadataStore::stalled_for, if another controller could take over.
+    // How long the leader has failed to read or write the cluster's state, if another controller could take over.
     Function<Duration()> stalled_for = [] { return Duration(); };
   };
 
@@ -72,6 +72,7 @@ class Election {
   // Puts this controller's claim at `key` in place of `former`, under a new lease.
   void Stake(const std::string& key, const Registry::Item* former, Callback<int64_t, const Registry::Expect&> staked);
   bool Outbid(const Registry::Item* challenge);
+  void MakeWayIfEtcdIsPrompt();
   void Renew();
   Duration Slack() const;
   void OnTrouble(const Error& error);
@@ -100,6 +101,7 @@ class Election {
   int64_t revision_ = 0;
   std::optional<Instant> outbid_since_;
   Instant renewed_at_;
+  bool probing_ = false;
 
   Ticker ticker_;
   Lifetime round_;  // Ends whenever this controller starts or stops leading.
