@@ -48,6 +48,7 @@ class KeyJob : public Job {
     if (clock_ != nullptr) {
       ReadClock();
       if (now_.known()) transaction_.SetTime({now_.earliest, now_.StartIn(clock_->LoggedWall(slot)), now_.doubt_ms});
+      if (const UnixMs held = kind == Kind::kRead ? clock_->HeldWall(slot) : 0) transaction_.SetTime({held, held});
     }
     if (watches_ != nullptr && !transaction_.RunGuards(rows, *watches_)) {
       reply.NullArray();
@@ -88,7 +89,10 @@ class ProbeJob final : public Job {
 // A lone GET that has to wait, fail or be read again. Others need no job.
 class GetJob final : public Job {
  public:
-  GetJob(Protocol protocol, std::string_view key) : Job(protocol), key_(key.begin(), key.end()) { kind = Kind::kRead; }
+  GetJob(Protocol protocol, std::string_view key) : Job(protocol), key_(key.begin(), key.end()) {
+    kind = Kind::kRead;
+    gives_values = true;
+  }
 
   Query MakeQuery() const override {
     Query query;
@@ -114,6 +118,7 @@ class MgetJob final : public Job {
 
   MgetJob(Protocol protocol, Args keys) : Job(protocol) {
     kind = Kind::kRead;
+    gives_values = true;
     keys_.Reserve(keys.size(), keys.size() * keys.front().size());
     keys_.Append(keys);
   }
