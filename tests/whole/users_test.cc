@@ -625,7 +625,6 @@ TEST_F(BackupsOnly, NoReadGoesToAWriteNode) {
   Spread(users, "user app on >old ~* +@all backups-only");
   ASSERT_EQ(app.Call({"SET", "{t}k", "v"}), "OK");
   EXPECT_EQ(app.Call({"PREFIX", "{"}), "[{t}k, v]");
-  const uint64_t before = ReadsOfWriteNodes();
   EXPECT_EQ(app.Call({"READWRITE"}), "OK");
   EXPECT_EQ(app.Call({"GET", "{t}k"}), "v");
   EXPECT_EQ(app.Call({"PREFIX", "{t}"}), "[{t}k, v]");
@@ -643,7 +642,7 @@ TEST_F(BackupsOnly, NoReadGoesToAWriteNode) {
 
   for (const std::string& name : cluster.Nodes(Role::kBackup)) cluster.host(name).Kill();
   EXPECT_THAT(app.Call({"GET", "{t}k"}), StartsWith("-CLUSTERDOWN"));
-  EXPECT_EQ(ReadsOfWriteNodes(), before);
+  EXPECT_EQ(ReadsOfWriteNodes(), 0);
   for (const std::string& name : cluster.Nodes(Role::kBackup)) Start(name);
   ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
   EXPECT_EQ(app.Call({"GET", "{t}k"}), "v");
