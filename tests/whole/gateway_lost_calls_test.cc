@@ -28,7 +28,9 @@ struct Job {
   std::string tag;
   std::string story;  // For a failure's message.
   bool confirmed = false;
-  bool interrupted = false;  // A part was refused, and not as a repeat. Outside a transaction, the rest may still run.
+  // Outside a transaction, the rest may run once a part's refusal has been read.
+  bool refused = false;
+  bool interrupted = false;  // A part was refused, and not as a repeat.
 };
 
 struct Library {
@@ -89,7 +91,9 @@ class GatewayLostCalls : public GatewayScript, public testing::WithParamInterfac
       const std::string found = reader.Next();
       const bool whole = found == (job.kind == Job::Kind::kCount ? "[1, (nil)]" : "[1, 1]");
       const bool unfinished = job.kind == Job::Kind::kReset ? found.starts_with("[(nil)") : found == "[(nil), (nil)]";
-      if (job.kind == Job::Kind::kReset && job.interrupted && found.starts_with("[1,")) continue;
+      if (job.kind == Job::Kind::kReset &&
+          (found == "[1, (nil)]" ? job.refused : found == "[1, old]" && job.interrupted))
+        continue;
       ASSERT_TRUE(whole || (unfinished && !job.confirmed)) << job.tag << " has " << found << job.story;
     }
     EXPECT_GT(std::ranges::count_if(jobs_, &Job::confirmed), 100);
@@ -153,7 +157,9 @@ class GatewayLostCalls : public GatewayScript, public testing::WithParamInterfac
       CheckReply(reply, step.repeated, program.was_refused);
       step.job->story += fmt::format("\n{} ms, {}: {} {} got {}", world.Now().time_since_epoch() / 1ms,
                                      program.library.name, step.command.front(), step.command.back(), reply);
-      step.job->interrupted |= reply.starts_with("-CLUSTERDOWN") || reply.find("the rest of") != std::string::npos;
+      step.job->refused |= reply.starts_with('-');
+      step.job->interrupted |=
+          reply.starts_with(step.repeated ? "-CLUSTERDOWN" : "-") || reply.find("the rest of") != std::string::npos;
       step.job->confirmed |= step.command == step.job->Commands().back() && (reply == ":1" || reply == "[:1, :1]");
     }
     if (world.Now() < program.next_at) return;
