@@ -102,13 +102,33 @@ std::string Times(int count, const std::string& text) {
   return all;
 }
 
+// A kernel gives a short write to its reader whole, but the simulator may cut it after a command, which is how a client
+// that streams looks. So this gathers the first input of a connection before the gateway gets that.
+struct WholeInput final : StreamHandler {
+  size_t OnInput(const Bytes& input) override {
+    bytes = input.size();
+    return 0;
+  }
+  void OnClosed(const Error& /*why*/) override {}
+
+  size_t bytes = 0;
+  std::unique_ptr<Stream> stream;
+};
+
 TEST_F(GatewayWaits, ANilWaitsForACountAndForALongPipeline) {
   const std::string read = "GET " + KeyElsewhere("k") + "\r\n";
-  PlainClient counter(cluster, gateway);
+  WholeInput whole;
+  const Address side{gateway.address().host, 6390};
+  const auto listener = gateway.runtime().network().Listen(
+      side, [&whole](std::unique_ptr<Stream> stream) { (whole.stream = std::move(stream))->SetHandler(&whole); });
+  PlainClient counter(cluster, gateway.runtime(), side);
   ASSERT_EQ(app.Call({"GET", "k"}), "(nil)");
   cluster.host("control-1").Pause(true);
   cluster.host(cluster.OwnerOf("k")).Kill();
-  counter.stream().Write(read + "DBSIZE\r\n" + read);
+  const std::string count = read + "DBSIZE\r\n" + read;
+  counter.stream().Write(count);
+  ASSERT_TRUE(world.RunUntil([&] { return whole.bytes == count.size(); }, 1s));
+  gateway.thread().Accept(std::move(whole.stream), gateway.address());
   constexpr int kReads = 50'000;
   app.stream().Write(Times(kReads, read) + "GET k\r\n");
   world.RunFor(5s);
