@@ -386,7 +386,9 @@ Slowness SlowNodeDetector::SlownessOf(const Patient& patient) {
   if (!slowness) chart.usual_at = now;
   // Rounds of late pings have taken their time already, and a node that floods on is soon taken for dead.
   const bool choked = slowness.cause == HealthFault::kSlowLink && detector_.Choked(node.id());
-  const Duration needed = lone ? kLoneStandsOutFor : chart.slow_since || choked ? 0s : kStandsOutFor;
+  // So has a loop that was late enough to pass for dead. Without its shards it is prompt again before long.
+  const bool swamped = slowness.cause == HealthFault::kSlowCpu && Returning(node) && patient.role() == Role::kWrite;
+  const Duration needed = lone ? kLoneStandsOutFor : chart.slow_since || choked || swamped ? 0s : kStandsOutFor;
   return now - chart.usual_at > needed ? slowness : Slowness();
 }
 
