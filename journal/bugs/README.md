@@ -40,7 +40,6 @@ Each page says what was tried, or that nothing was. The [README](../../docs/know
 | CN4 | [phpredis hides a refused transaction](CN4-phpredis-hides-a-refused-transaction.md) |
 | CN7 | [A denied MULTI lets its writes run one by one](CN7-a-denied-multi-lets-its-writes-run-one-by-one.md) |
 | LOG4 | [A backup gives up a long read of one tag](LOG4-a-backup-gives-up-a-long-read-of-one-tag.md) |
-| CN5 | [A count of a million fresh keys runs out of time](CN5-a-count-of-a-million-fresh-keys-runs-out-of-time.md) |
 | LOG5 | [Backup reads hide that the lease has run out](LOG5-backup-reads-hide-that-the-lease-has-run-out.md) |
 | LOG7 | [A backups-only scan is read on the owners](LOG7-a-backups-only-scan-is-read-on-the-owners.md) |
 | LIM2 | [A surge of reads of stored values collapses](LIM2-a-surge-of-reads-of-stored-values-collapses.md) |
@@ -59,9 +58,10 @@ Each page says what was tried, or that nothing was. The [README](../../docs/know
 | ARC8 | [Bases crowd the log off the link](ARC8-bases-crowd-the-log-off-the-link.md) |
 | TOOL3 | [A busy stream starves a filtered one](TOOL3-a-busy-stream-starves-a-filtered-one.md) |
 | TOOL6 | [The feed shows gaps where the archive has no hole](TOOL6-the-feed-shows-gaps-where-the-archive-has-no-hole.md) |
-| OT6 | [A second standby follows a replaced site, and looks current](OT6-a-second-standby-follows-a-replaced-site-and-looks-current.md) |
-| OT7 | [At a standby, TTL goes by the clock](OT7-at-a-standby-ttl-goes-by-the-clock.md) |
-| OT5 | [A copy from images keeps the original's lease](OT5-a-copy-from-images-keeps-the-originals-lease.md) |
+| TB1 | [A repeated import misses its checkpoint](TB1-a-repeated-import-misses-its-checkpoint.md) |
+| TB2 | [A sliding expiry hinders a rollback](TB2-a-sliding-expiry-hinders-a-rollback.md) |
+| TB3 | [A failed deletion hinders a rollback](TB3-a-failed-deletion-hinders-a-rollback.md) |
+| TB4 | [Slow readers of a large value stop the feed](TB4-slow-readers-of-a-large-value-stop-the-feed.md) |
 
 ## Fixed in part
 

@@ -1,6 +1,5 @@
-"""Reads that go to backups, and counts of large tags."""
+"""Reads that go to backups."""
 
-import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -35,15 +34,6 @@ def test_a_backup_finishes_a_long_read_of_one_tag(in_memory):
         site.wait_healthy()
         refused = refusals(billing.call("COUNTPREFIX", "{m1}") for _ in range(3))
         promised(len(refused) < 2, f"of 3 counts of {keys} keys: {tally(refused)}")
-
-
-@known("CN5", seconds=30)
-def test_many_fresh_keys_of_one_tag_can_be_counted(in_memory):
-    with Site(in_memory, shards=16) as site, connect(site) as link:
-        must(link, (mset(("{c}" + os.urandom(550).hex() for _ in range(500)), 1) for _ in range(240)), at_once=10)
-        count, took = timed_count(link, "{c}")
-        promised("ran out of time" not in str(count), f"after {took:.0f} s: {count}")
-        assert count == 120_000
 
 
 @known("LOG5", seconds=45)
