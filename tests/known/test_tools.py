@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import os
 import random
+import select
 import shutil
 import socket
 import subprocess
@@ -185,6 +186,10 @@ def test_a_failed_deletion_does_not_hinder_a_rollback(in_memory):
 
 @known("TB4", seconds=30)
 def test_slow_readers_of_a_large_value_do_not_stop_the_feed(in_memory):
+    def read_a_little(connection):
+        if select.select([connection], [], [], 0)[0]:
+            connection.recv(10_000)
+
     with archived(in_memory) as (_, link, history), reading(history) as reader:
         begin = quiet_second() * 1000
         must(link, [("SET", "firmware", os.urandom(15 << 20))])
@@ -193,7 +198,7 @@ def test_slow_readers_of_a_large_value_do_not_stop_the_feed(in_memory):
         for each in slow:
             each.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 32768)
             each.send([("XREAD", "BLOCK", 5000, "STREAMS", "changes", begin)])
-        with meanwhile(lambda each: each.socket.recv(10_000), slow, every=0.1):
+        with meanwhile(read_a_little, [each.socket for each in slow], every=0.1):
             time.sleep(4)
             since, end = int(time.time()) * 1000, time.monotonic() + 10
             must(link, [("SET", "outage:1", "dark")])
