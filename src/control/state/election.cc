@@ -200,11 +200,14 @@ void Election::Stake(const std::string& key, const Registry::Item* former,
 void Election::MakeWayIfEtcdIsPrompt() {
   if (std::exchange(probing_, true)) return;
   const std::string no_key = fmt::format("{}probe", kElectionPrefix);
-  registry_.Commit({}, {{no_key}}, round_.Bind([this, asked = runtime_.Now()](const Result<int64_t>& written) {
+  auto done = [this, asked = runtime_.Now()](const Result<int64_t>& written) {
     probing_ = false;
-    if (written && runtime_.Now() - asked < kSlow && hooks_.stalled_for() > kLongestStall)
+    const bool judged = !written && written.error().code == Code::kStale;
+    if (judged && runtime_.Now() - asked < kSlow && hooks_.stalled_for() > kLongestStall)
       StepDown("only its small calls to etcd pass; check the link to etcd, and its MTU", 2 * kLease);
-  }));
+  };
+  // It goes the way of every write, and then fails its condition.
+  registry_.Commit({{no_key, 1}}, {{no_key, "probe"}}, round_.Bind(std::move(done)));
 }
 
 void Election::Renew() {
