@@ -26,19 +26,22 @@ These are the [journal](../README.md)'s pages on snapshots, restores and second 
 | [Eras of the archive's seconds](../archive-eras.md) | decision | current |
 | [The archive](../archive.md) | decision | current |
 | [The change feed](../feed.md) | decision | current |
+| [A backup reads only its own chains](../own-chains.md) | decision | current |
 | [A restore is a hand-off, and a standby goes by its logged time](../restore.md) | decision | current |
+| [When one backup stands in for another](../standing-in.md) | decision | current |
 | [A take-over's proof, and the rest of the log](../take-over.md) | decision | current |
+| [Whole seconds at a standby](../whole-seconds.md) | decision | current |
 | [The archive and restores](../details/archive.md) | reference | as of 016d6a7b |
 
 ## Bugs that are not wholly fixed
 
 | Bug | State |
 |---|---|
+| [ARC4: A restore never starts while the store limits requests](../bugs/ARC4-a-restore-never-starts-while-the-store-limits-requests.md) | open |
+| [ARC8: Bases crowd the log off the link](../bugs/ARC8-bases-crowd-the-log-off-the-link.md) | open |
 | [FA1: Two standbys of one source both opened](../bugs/FA1-two-standbys-both-opened.md) | fixed in part |
 | [K37: A restore can't go on once its second has expired](../bugs/K37-a-restore-outlasted-its-second.md) | open |
-| [SB1: A standby shows a large second before its time](../bugs/SB1-a-standby-shows-a-large-second-before-its-time.md) | open |
 | [TF1: The feed could miss changes in silence](../bugs/TF1-silent-misses-of-the-feed.md) | fixed in part |
-| [UK1: A power cut broke the archive's chains](../bugs/UK1-a-power-cut-broke-the-archives-chains.md) | fixed in part |
 | [ZA4: A step back that begins no era can mix a second, or end the archive's seconds](../bugs/ZA4-steps-that-begin-no-era.md) | fixed in part |
 
 ## Fixed bugs
@@ -51,6 +54,11 @@ These are the [journal](../README.md)'s pages on snapshots, restores and second 
 | [AR4: Restarts during an outage of the place made a hole](../bugs/AR4-restarts-in-an-outage-make-a-hole.md) |
 | [AR5: A standby waited for clocks that were set back](../bugs/AR5-a-standby-waits-for-clocks-that-were-set-back.md) |
 | [AR6: The first writes after a start counted toward an earlier second](../bugs/AR6-writes-at-a-start-counted-toward-an-earlier-second.md) |
+| [ARC1: A backlog counted as a stall, so the archive never caught up](../bugs/ARC1-a-backlog-counted-as-a-stall.md) |
+| [ARC2: A switch was called off before the archive knew](../bugs/ARC2-a-switch-was-called-off-before-the-archive-knew.md) |
+| [ARC3: Another archive at the same path renewed a lease](../bugs/ARC3-another-archive-renewed-a-lease.md) |
+| [ARC5: A replaced site passed for the present](../bugs/ARC5-a-replaced-site-passed-for-the-present.md) |
+| [ARC6: A second of a standby's archive lacked keys that it served](../bugs/ARC6-a-standbys-archive-dropped-keys.md) |
 | [BK1: The archive stood still while status called it current](../bugs/BK1-the-archive-stood-still-under-healthy.md) |
 | [A second `archive start` cut the retention to a day](../bugs/BK10-a-second-start-cut-the-retention.md) |
 | [BK2: `snapshot create` gave a snapshot that could not be read](../bugs/BK2-a-snapshot-that-was-never-readable.md) |
@@ -59,6 +67,8 @@ These are the [journal](../README.md)'s pages on snapshots, restores and second 
 | [BK5: A rolling restart made a hole in an archive in S3](../bugs/BK5-a-rolling-restart-made-a-hole.md) |
 | [BK6: The archive joined two histories](../bugs/BK6-the-archive-joined-two-histories.md) |
 | [BK9: Rewriting the credentials ended the follower](../bugs/BK9-new-credentials-ended-the-follower.md) |
+| [CN3: The feed closes readers that are reading](../bugs/CN3-the-feed-closes-readers-that-read.md) |
+| [CN6: The feed showed a value that its key never had](../bugs/CN6-the-feed-showed-a-value-that-never-was.md) |
 | [FA2, FA4: Promotions with no proof, or with a fence that nobody read](../bugs/FA2-FA4-promotions-with-no-proof-or-no-fence.md) |
 | [FA9: Two backups stood in for each other, and `demote` waited](../bugs/FA9-two-backups-stood-in-for-each-other.md) |
 | [GK3: A snapshot after a purge waited for a backup of release 0.4.0](../bugs/GK3-a-snapshot-waited-for-an-old-backup.md) |
@@ -71,8 +81,13 @@ These are the [journal](../README.md)'s pages on snapshots, restores and second 
 | [JO4: A salvage opened a standby or a demoted site to writes](../bugs/JO4-a-salvage-opened-a-closed-site.md) |
 | [JO5: A key that was renewed at its deadline expired in the archive](../bugs/JO5-a-renewed-key-expired-in-the-archive.md) |
 | [K36: A purge left a hole in an archive that lagged](../bugs/K36-a-purge-left-a-hole-in-the-archive.md) |
+| [KB4: A standby tore a huge transaction](../bugs/KB4-a-standby-tore-a-huge-transaction.md) |
 | [KN2: Two sites took writes after an unplanned promotion](../bugs/KN2-two-sites-took-writes.md) |
+| [OT3: `remove` took the last backup of a cluster with an archive](../bugs/OT3-remove-took-the-archives-last-backup.md) |
+| [OT5: A copy from images keeps the original's lease](../bugs/OT5-a-copy-from-images-keeps-the-originals-lease.md) |
+| [OT6: A second standby follows a replaced site, and looks current](../bugs/OT6-a-second-standby-follows-a-replaced-site-and-looks-current.md) |
 | [OU7: A plain restore took an old snapshot, though later seconds existed](../bugs/OU7-a-plain-restore-took-an-old-snapshot.md) |
+| [REC5, ARC7: A release dropped log that the archive needed](../bugs/REC5-ARC7-a-release-dropped-log-that-the-archive-needed.md) |
 | [RO2: A source shard that was down kept a standby from following the salvaged ones](../bugs/RO2-a-shard-that-was-down-held-salvaged-ones-back.md) |
 | [RO3: A take-over by a standby with fewer shards dropped archived writes](../bugs/RO3-a-smaller-standby-dropped-archived-writes.md) |
 | [RO4. While a shard lagged, one missing base let the last readable second expire](../bugs/RO4-a-missing-base-let-the-last-second-expire.md) |
@@ -89,6 +104,7 @@ These are the [journal](../README.md)'s pages on snapshots, restores and second 
 | [SA5: A restore that was run again called a salvaged shard whole](../bugs/SA5-a-restore-called-a-salvaged-shard-whole.md) |
 | [SA6: A take-over into fewer shards hung in place of its refusal](../bugs/SA6-an-uneven-take-over-hung.md) |
 | [SA7: After a salvage, a shard that was never filled read as empty](../bugs/SA7-a-shard-that-was-never-filled-read-as-empty.md) |
+| [SB1: A standby shows a large second before its time](../bugs/SB1-a-standby-shows-a-large-second-before-its-time.md) |
 | [SO3: A place that had lost its label was claimed by another cluster](../bugs/SO3-a-place-without-its-label-was-claimed.md) |
 | [SV4. While a shard lagged, the base of an abandoned chain let the last readable second expire](../bugs/SV4-a-rival-base-let-the-last-second-expire.md) |
 | [SW9: a lagging shard left the archive with no second to read](../bugs/SW9-a-lagging-shard-left-no-second-to-read.md) |
@@ -102,6 +118,7 @@ These are the [journal](../README.md)'s pages on snapshots, restores and second 
 | [TO4: A snapshot that followed a purge kept the erased values](../bugs/TO4-a-snapshot-after-a-purge-keeps-erased-values.md) |
 | [TO5: One command left two snapshots](../bugs/TO5-one-command-left-two-snapshots.md) |
 | [TO6: A late base named files that a sweep had taken](../bugs/TO6-a-late-base-named-swept-files.md) |
+| [UK1: A power cut broke the archive's chains](../bugs/UK1-a-power-cut-broke-the-archives-chains.md) |
 | [UK2: Status named a second in an earlier hole](../bugs/UK2-status-named-a-second-in-an-earlier-hole.md) |
 | [UO1, UO5, UO7: Switches that followed an earlier promotion](../bugs/UO1-UO5-UO7-switches-that-followed-an-earlier-one.md) |
 | [UO2, UO10: The place kept erased data that nothing needed](../bugs/UO2-UO10-the-place-kept-erased-data.md) |
@@ -109,6 +126,7 @@ These are the [journal](../README.md)'s pages on snapshots, restores and second 
 | [UO8: A snapshot of a standby dropped keys](../bugs/UO8-a-snapshot-of-a-standby-dropped-keys.md) |
 | [US2. A change of the secret stopped a standby](../bugs/US2-a-new-secret-stopped-a-standby.md) |
 | [V24: `snapshot verify` passed over damaged receipts](../bugs/V24-verify-passed-over-damaged-receipts.md) |
+| [WIDE1, WIDE9: Each backup read the log of all backups](../bugs/WIDE1-WIDE9-each-backup-read-the-log-of-all.md) |
 | [XO1: Hung uploads hid a fence from a source](../bugs/XO1-hung-uploads-hid-a-fence.md) |
 | [XO3: A restore filled a lost shard of an open cluster with the old state](../bugs/XO3-a-restore-refilled-a-lost-shard.md) |
 | [XO5: While etcd was rebuilt, commands said that the archive was off](../bugs/XO5-a-leader-with-an-empty-etcd-called-the-archive-off.md) |

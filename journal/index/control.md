@@ -64,12 +64,20 @@ These are the [journal](../README.md)'s pages on failure detection, placement, s
 | Bug | State |
 |---|---|
 | [H5. A leader that was cut from some nodes kept its lease](../bugs/H5-a-cut-off-leader-keeps-its-lease.md) | fixed in part |
+| [KB41: A swamped node got its shards back before it was named](../bugs/KB41-a-swamped-node-got-its-shards-back-unnamed.md) | fixed in part |
 | [A control plane that remembered nothing guessed (KN4, KN5, KN6)](../bugs/KN4-a-blank-control-plane-guessed.md) | fixed in part |
+| [LIM3: Status hides refused reads](../bugs/LIM3-status-hides-refused-reads.md) | open |
 | [O52. A backup whose link is too thin for its files never sheds them](../bugs/O52-a-thin-backup-keeps-its-files.md) | open |
 | [R2, R7. Copies can share a host or a rack that nobody has named](../bugs/R2-R7-hosts-and-racks-that-nobody-names.md) | fixed in part |
 | [R3. A node accepted memory as a disk if another device lay in between](../bugs/R3-volatile-storage-behind-another-device.md) | fixed in part |
 | [R35, R38, R40. What the controller can't do, or can't see](../bugs/R35-R38-R40-what-the-controller-cannot-do.md) | open |
+| [REC3: New merge nodes leave shards with one copy while a backup is away](../bugs/REC3-new-merge-nodes-leave-shards-with-one-copy-while-a-backup-is-away.md) | open |
+| [TREE2: An added merge node gets nothing, and then everything](../bugs/TREE2-an-added-merge-node-gets-nothing-and-then-everything.md) | open |
+| [TREE8: A hot shard is chased round the merge nodes](../bugs/TREE8-a-hot-shard-is-chased-round-the-merge-nodes.md) | open |
 | [V9, V10. A third slow node keeps its duties, and a frozen one is found late](../bugs/V9-V10-the-price-of-calm-under-overload.md) | open |
+| [WIDE3: A starved node is found down again and again](../bugs/WIDE3-a-starved-node-is-found-down-again-and-again.md) | open |
+| [WIDE6: Late nodes change the leader](../bugs/WIDE6-late-nodes-change-the-leader.md) | open |
+| [WIDE7: Status advises write nodes for a cost that their number causes](../bugs/WIDE7-status-advises-write-nodes-for-a-cost-that-their-number-causes.md) | open |
 
 ## Fixed bugs
 
@@ -81,6 +89,7 @@ These are the [journal](../README.md)'s pages on failure detection, placement, s
 | [D12. A blameless owner stayed, though its shards lost their second zone by it](../bugs/D12-a-blameless-owner-gave-up-a-zone.md) |
 | [D2. Status was `Healthy` while a holder was down, so replacing disks in turn lost everything](../bugs/D2-healthy-with-a-holder-down.md) |
 | [D5. Replacing a disk by the runbook could give up the only sound copy](../bugs/D5-a-replaced-disk-had-the-only-sound-copy.md) |
+| [DP1: A late loop passed for a hung disk](../bugs/DP1-a-late-loop-passed-for-a-hung-disk.md) |
 | [F1. A folder that is far from the leader never gets to claim its name](../bugs/F1-a-far-folder-never-gets-to-claim-its-name.md) |
 | [F2. A salvage that came too early exited with 0](../bugs/F2-a-salvage-that-came-too-early-exited-with-0.md) |
 | [FD2. Tiny files hid a link that drops large packets](../bugs/FD2-tiny-files-hid-a-link-that-drops-large-packets.md) |
@@ -138,6 +147,7 @@ These are the [journal](../README.md)'s pages on failure detection, placement, s
 | [O9. A new controller at a new address shut a running cluster of 0.1.0 out of its etcd](../bugs/O9-old-nodes-that-did-not-call.md) |
 | [OP8, R60, O5. A drain was dropped, revived, or could not be called off](../bugs/OP8-R60-O5-one-rule-for-drain-orders.md) |
 | [OU5. A rolling replacement that waited for `/health` lost every shard](../bugs/OU5-a-rolling-replacement-lost-every-shard.md) |
+| [OUT6: A leader that could not write to etcd kept the lead](../bugs/OUT6-a-leader-that-could-not-write-kept-the-lead.md) |
 | [Q1. A salvage of lost files said that no shard was stuck, and did nothing](../bugs/Q1-a-salvage-of-lost-files-did-nothing.md) |
 | [R15. A removed node came back as `unknown-ID`](../bugs/R15-a-removed-node-came-back-as-unknown.md) |
 | [R16. The end of a partition gives `-OVERLOADED`](../bugs/R16-a-partition-is-called-overload.md) |
@@ -163,11 +173,16 @@ These are the [journal](../README.md)'s pages on failure detection, placement, s
 | [SD1. A negative delay passed for a huge one](../bugs/SD1-a-negative-delay-passed-for-a-huge-one.md) |
 | [SO1, SV2, SV3. `tercet salvage` failed on a sound cluster, succeeded on a full one, and was called off by a dry run](../bugs/SO1-the-exit-code-of-a-salvage.md) |
 | [SU3. A surge got a sound link named as slow](../bugs/SU3-a-surge-blamed-a-sound-link.md) |
+| [TA2: A held node stayed held under a leader of an earlier release](../bugs/TA2-a-held-node-stayed-held-under-an-old-leader.md) |
+| [TA3: A leader that could not load the state kept the lead](../bugs/TA3-a-leader-that-could-not-load-kept-the-lead.md) |
+| [TA6: A slow etcd deposed the only leader that it could have](../bugs/TA6-a-slow-etcd-deposed-the-leader.md) |
 | [U1. A backup that restarted under load was called sick, and its files moved](../bugs/U1-a-restarted-backup-is-called-sick.md) |
 | [UC3. The loss of one of two zones stopped the reads that should go on](../bugs/UC3-the-loss-of-a-zone-stops-reads.md) |
 | [UO11. `tercet upgrade` passed over an old controller](../bugs/UO11-an-old-controller-passed-for-a-spare.md) |
 | [V25. A machine whose nodes disagreed made a second zone](../bugs/V25-a-disputed-machine-made-a-second-zone.md) |
 | [W7. A second, empty cluster was created while the old nodes were late](../bugs/W7-a-second-cluster-on-silence.md) |
+| [WIDE4: A zone's return deposed etcd's leader](../bugs/WIDE4-a-returning-zone-deposed-etcds-leader.md) |
+| [WIDE8: A returning zone's stale suspicions got live nodes found down](../bugs/WIDE8-a-returning-zone-accused-live-nodes.md) |
 | [X10. A disk whose reads hung, while its syncs worked, kept every duty](../bugs/X10-a-disk-whose-reads-hung.md) |
 | [X12. A write node that could not flush, or a backup that could take no file, kept its duties](../bugs/X12-a-node-whose-folder-was-removed.md) |
 | [X17. Holders that were replaced while briefly down were not brought back, and their shard could not be read](../bugs/X17-whole-former-holders-were-not-brought-back.md) |

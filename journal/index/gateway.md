@@ -30,7 +30,8 @@ writes.
 | [How a gateway with a new folder learns of a crash](../a-new-folder.md) | decision | current |
 | [A command is one row and one function](../command-table.md) | decision | current |
 | [Every start of a gateway asks the nodes](../every-start-asks.md) | decision | current |
-| [Fencing only what can be repeated](../fence-by-key.md) | decision | current |
+| [Refusing only what a library could have sent again](../exact-repeats.md) | decision | current |
+| [Fencing only what can be repeated](../fence-by-key.md) | decision | replaced by exact-repeats.md |
 | [Why thousands of unpipelined connections cost twice Valkey's](../gateway-crowds.md) | decision | current |
 | [Idle links rest, and the slot table comes in steps](../gateway-idle-links.md) | decision | current |
 | [How a gateway restarts, stops and crashes](../gateway-restart.md) | decision | current |
@@ -55,13 +56,20 @@ writes.
 | Bug | State |
 |---|---|
 | [A1. Repeats that the gateway did not recognise](../bugs/A1-repeats-that-the-gateway-did-not-recognise.md) | fixed in part |
-| [BL1. A backlog kept its own bars up](../bugs/BL1-a-backlog-kept-its-own-bars-up.md) | open |
 | [C1. redis-py keeps dialling a dead node](../bugs/C1-redis-py-keeps-dialling-a-dead-node.md) | fixed in part |
+| [CN4: phpredis hides a refused transaction](../bugs/CN4-phpredis-hides-a-refused-transaction.md) | open |
 | [FW1, FW2. Frameworks that hide a refusal](../bugs/FW1-FW2-frameworks-that-hide-a-refusal.md) | open |
+| [GATE10: An idle gateway with little memory closes a watch](../bugs/GATE10-an-idle-gateway-with-little-memory-closes-a-watch.md) | open |
+| [GATE13: One client's unread replies slow the others' writes](../bugs/GATE13-one-clients-unread-replies-slow-the-others-writes.md) | open |
+| [GATE3: Large replies to writes fill a gateway](../bugs/GATE3-large-replies-to-writes-fill-a-gateway.md) | open |
+| [GATE8: A short outage closes the pipeline of a nameless client](../bugs/GATE8-a-short-outage-closes-the-pipeline-of-a-nameless-client.md) | open |
 | [GC3. go-redis 5 gave a pipeline's late replies to other commands](../bugs/GC3-go-redis-5-gives-late-replies-to-other-commands.md) | fixed in part |
 | [GJ1. A nameless client that reads its replies and resets is fenced](../bugs/GJ1-a-nameless-client-that-resets-is-fenced.md) | fixed in part |
 | [GP1. An orderly stop of a gateway made libraries write twice](../bugs/GP1-an-orderly-stop-made-libraries-write-twice.md) | fixed in part |
 | [GW1. ioredis ran a transaction without its watch](../bugs/GW1-ioredis-ran-a-transaction-without-its-watch.md) | fixed in part |
+| [LOG5: Backup reads hide that the lease has run out](../bugs/LOG5-backup-reads-hide-that-the-lease-has-run-out.md) | open |
+| [OU4: A gateway does not start on a volume with a group](../bugs/OU4-a-gateway-does-not-start-on-a-volume-with-a-group.md) | open |
+| [OUT11: systemd makes a gateway's folder look new](../bugs/OUT11-systemd-makes-a-gateways-folder-look-new.md) | open |
 | [OV1. The door refuses bulk loads, and backlogs that a gateway should wait out](../bugs/OV1-the-door-refuses-bulk-loads-and-short-backlogs.md) | fixed in part |
 | [PR1 to PR5. The sender's fence refused innocent writes, and let one pass a refusal](../bugs/PR1-PR5-the-fence-refused-innocent-writes.md) | fixed in part |
 | [R61. "Stock clients work unchanged" had more exceptions](../bugs/R61-more-exceptions-among-stock-clients.md) | fixed in part |
@@ -78,6 +86,7 @@ writes.
 
 | Bug |
 |---|
+| [BL1. A backlog kept its own bars up](../bugs/BL1-a-backlog-kept-its-own-bars-up.md) |
 | [C10. Stock clients never left an owner that was cut off and replaced](../bugs/C10-clients-never-left-a-cut-off-owner.md) |
 | [C11. After one outage, redis-py got `-CLUSTERDOWN` for good](../bugs/C11-redis-py-was-refused-for-good-after-an-outage.md) |
 | [C12. Two write nodes that were cut off sent a client to and fro for good](../bugs/C12-two-cut-off-nodes-sent-a-client-to-and-fro.md) |
@@ -105,6 +114,7 @@ writes.
 | [CM5. A second `WATCH` guarded nothing](../bugs/CM5-a-second-watch-guarded-nothing.md) |
 | [CM6. An export broke RESP3](../bugs/CM6-an-export-broke-resp3.md) |
 | [CM8. One `CONFIG GET` stalled a gateway, or felled a node](../bugs/CM8-one-config-get-felled-a-node.md) |
+| [CN1. A revoked login made redis-py repeat a pipeline](../bugs/CN1-a-revoked-login-made-redis-py-repeat.md) |
 | [FK3. A pipeline from afar or through a proxy lost its start](../bugs/FK3-a-proxied-pipeline-lost-its-start.md) |
 | [GA1. A check-and-set loop added twice](../bugs/GA1-a-check-and-set-loop-added-twice.md) |
 | [GA2. Only the unanswered part was repeated](../bugs/GA2-only-the-unanswered-part-was-repeated.md) |
@@ -115,6 +125,16 @@ writes.
 | [GA7. `CLIENT KILL` made a library repeat](../bugs/GA7-client-kill-made-a-library-repeat.md) |
 | [GA8. A stop applied half of a transaction](../bugs/GA8-a-stop-applied-half-of-a-transaction.md) |
 | [GA9. A heartbeat let a stop drop a watch](../bugs/GA9-a-heartbeat-let-a-stop-drop-a-watch.md) |
+| [GATE11. A reset that only the client got let repeats run](../bugs/GATE11-a-reset-that-only-the-client-got.md) |
+| [GATE12. A repeated versioned write undid the `SET` behind it](../bugs/GATE12-a-repeated-versioned-write-undid-a-reset.md) |
+| [GATE14. A stop or reloads forgot a pipeline's writes](../bugs/GATE14-a-stop-forgot-a-pipelines-writes.md) |
+| [GATE15. A long pipeline's first writes ran twice](../bugs/GATE15-a-long-pipeline-outlived-its-keys.md) |
+| [GATE2: After one pause of 0.6 s, a long pipeline got `-CLUSTERDOWN` from every move](../bugs/GATE2-short-pauses-added-up-to-the-deadline.md) |
+| [GATE4. A refused `MULTI` swallowed later commands](../bugs/GATE4-a-refused-multi-swallowed-later-commands.md) |
+| [GATE5. A stop let the end of a transaction run alone](../bugs/GATE5-a-stop-tore-a-transaction.md) |
+| [GATE6. A load that closed its sending side got other writes refused](../bugs/GATE6-a-half-closed-load-refused-the-others.md) |
+| [GATE7. A reset by the network could raise no quarantine](../bugs/GATE7-a-third-reset-raised-no-quarantine.md) |
+| [GATE9. A killed worker got other keys refused](../bugs/GATE9-a-killed-worker-refused-other-keys.md) |
 | [GJ2. A reply from a receipt made a stale backup pass for fresh](../bugs/GJ2-a-receipt-made-a-backup-fresh.md) |
 | [GJ3. A child that inherited a socket passed for its sender](../bugs/GJ3-a-child-passed-for-the-sender.md) |
 | [GJ4. A watched transaction with a large reply aborted needlessly](../bugs/GJ4-a-watched-transaction-aborted-needlessly.md) |
@@ -132,7 +152,10 @@ writes.
 | [JL4, JL5. A frozen process of a gateway let repeats run at the next](../bugs/JL4-JL5-a-frozen-process-let-repeats-run.md) |
 | [JL6, JL7, JL13. The table of fences forgot too much, and too little](../bugs/JL6-JL7-JL13-the-table-of-fences.md) |
 | [JL8, JL9, JL12. Three kinds of refusal raised no bar](../bugs/JL8-JL9-JL12-refusals-that-raised-no-bar.md) |
+| [KB21. A reload made writes younger](../bugs/KB21-a-reload-made-writes-younger.md) |
+| [KB7. A stutter hid a longer stall](../bugs/KB7-a-stutter-hid-a-longer-stall.md) |
 | [KN7. A frozen gateway counted twice](../bugs/KN7-a-frozen-gateway-counted-twice.md) |
+| [LIM6. A surge was taken for a lost connection](../bugs/LIM6-a-surge-was-taken-for-a-lost-connection.md) |
 | [MG6. A hand-over that ran out of descriptors lost connections, and fenced nobody](../bugs/MG6-a-hand-over-lost-connections-unfenced.md) |
 | [N3. A gateway kept to a removed node](../bugs/N3-a-gateway-kept-to-a-removed-node.md) |
 | [N4. A node that stopped in order could drop its last reply](../bugs/N4-a-last-reply-was-dropped.md) |
@@ -143,6 +166,7 @@ writes.
 | [PL4. A killed client's held writes ran](../bugs/PL4-a-killed-clients-held-writes-ran.md) |
 | [A write that came before the node's first map entered the wrong shard](../bugs/RB3-a-write-entered-the-wrong-shard.md) |
 | [RC1. A write with no receipt ran after a later one](../bugs/RC1-a-write-with-no-receipt-ran-after-a-later-one.md) |
+| [REC4. Two reloads, or a revocation, widened a quarantine to all users](../bugs/REC4-reloads-widened-a-quarantine-to-all-users.md) |
 | [RL1. One lone fence made a full table fence everybody](../bugs/RL1-a-lone-fence-made-a-full-table-fence-everybody.md) |
 | [RL3. A transaction that only read passed the fence of a lost watch](../bugs/RL3-a-transaction-of-reads-passed-a-lost-watch.md) |
 | [RL4. A gateway's process of 0.4.0 passed for a frozen one](../bugs/RL4-a-gateway-of-0.4.0-passed-for-a-frozen-one.md) |
@@ -192,6 +216,7 @@ writes.
 | [W9a. A pipeline of redis-py sends a write again with retries off](../bugs/W9a-a-pipeline-repeated-with-retries-off.md) |
 | [W9b. One shard's `-CLUSTERDOWN` made redis-py repeat a whole pipeline](../bugs/W9b-one-shard-made-redis-py-repeat-a-pipeline.md) |
 | [WA1. A refused `WATCH` was answered with OK](../bugs/WA1-a-refused-watch-answered-ok.md) |
+| [WIDE5. Slow owners prolonged a quarantine](../bugs/WIDE5-slow-owners-prolonged-a-quarantine.md) |
 | [X40. A starting node refused a read without fencing its slot](../bugs/X40-a-starting-node-refused-a-read-with-no-fence.md) |
 | [X8. redis-py 4.3.4 repeated a whole pipeline too](../bugs/X8-debians-redis-py-repeated-a-pipeline.md) |
 | [ZC1. A direct client's write passed one that was refused for the time](../bugs/ZC1-a-direct-write-passed-one-refused-for-the-time.md) |

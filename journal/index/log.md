@@ -48,6 +48,7 @@ These are the [journal](../README.md)'s pages on replication, changes of epoch, 
 
 | Bug | State |
 |---|---|
+| [CR2: Many owners fill a backup with large values](../bugs/CR2-many-owners-fill-a-backup-with-large-values.md) | open |
 | [D7. A blanked last write and a lost disk brought an old value back](../bugs/D7-a-blanked-last-write.md) | fixed in part |
 | [D8. An old image and a lost disk brought old values back](../bugs/D8-an-old-image-and-a-lost-disk.md) | fixed in part |
 | [H2. An orderly stop and one lost disk needed `--accept-loss`](../bugs/H2-an-orderly-stop-and-a-lost-disk.md) | fixed in part |
@@ -56,8 +57,10 @@ These are the [journal](../README.md)'s pages on replication, changes of epoch, 
 | [O1. Nodes that returned after a salvage undid every write made since](../bugs/O1-old-nodes-outranked-a-salvage.md) | fixed in part |
 | [O63. A salvage waited for good on one broken link, and status blamed lost disks](../bugs/O63-a-salvage-waited-on-one-broken-link.md) | fixed in part |
 | [OP6. A copy from disk images lost writes that a backup's image had](../bugs/OP6-a-copy-lost-writes-that-an-image-had.md) | fixed in part |
+| [OUT7: One start on an empty mount point spoils whole disks](../bugs/OUT7-one-start-on-an-empty-mount-point-spoils-whole-disks.md) | open |
 | [R17, R24, R26, R36. Two faults together stop a shard that has lost nothing](../bugs/R17-R24-R26-R36-two-faults-that-need-an-operator.md) | fixed in part |
 | [R25. On two machines, one death took an accepted loss](../bugs/R25-two-machines-and-one-death.md) | fixed in part |
+| [REC2: A wiped disk and one restart stop shards](../bugs/REC2-a-wiped-disk-and-one-restart-stop-shards.md) | open |
 | [X31. A new owner whose reads of the log hung kept its shards, and scans failed](../bugs/X31-a-new-owner-whose-log-reads-hung.md) | fixed in part |
 | [TD1. Many shards on a tiny disk served no reads after a power cut](../bugs/tiny-disks-the-reserve-was-too-small-for-the-seals.md) | fixed in part |
 
@@ -91,6 +94,7 @@ These are the [journal](../README.md)'s pages on replication, changes of epoch, 
 | [LD12. After two plain salvages, a third gave up keys that a holder had](../bugs/LD12-two-plain-salvages-disowned-a-holder.md) |
 | [LD13. A waiting salvage went ahead though the holders had returned](../bugs/LD13-a-holders-return-did-not-call-a-salvage-off.md) |
 | [LD2. The members' return set a waiting salvage off](../bugs/LD2-a-return-set-a-waiting-salvage-off.md) |
+| [LOG2. A range deletion that had waited replied 0 and deleted nothing](../bugs/LOG2-a-range-deletion-that-waited-deleted-nothing.md) |
 | [M1. A shard went on by itself on the word of an image that it had never joined an epoch](../bugs/M1-an-image-said-that-it-never-joined.md) |
 | [M2. The wait for an absent member was too long after a change of leader, and too short after a second power cut](../bugs/M2-the-wait-for-an-absent-member.md) |
 | [M3. A second salvage silenced the alarm for writes that the first had lost](../bugs/M3-a-second-salvage-silenced-the-alarm.md) |

@@ -38,7 +38,11 @@ These are the [journal](../README.md)'s pages on scans across shards, and walks 
 | Bug | State |
 |---|---|
 | [H25, X1. A scan never got past many remembered deletions](../bugs/H25-X1-scans-behind-remembered-deletions.md) | fixed in part |
+| [LOG4: A backup gives up a long read of one tag](../bugs/LOG4-a-backup-gives-up-a-long-read-of-one-tag.md) | open |
+| [LOG6: Scans fail while a shard moves to a new process of 0.5.0](../bugs/LOG6-scans-fail-while-a-shard-moves-to-a-new-process-of-0-5-0.md) | open |
+| [LOG7: A backups-only scan is read on the owners](../bugs/LOG7-a-backups-only-scan-is-read-on-the-owners.md) | open |
 | [UC5, UC9. Deadlines beside a page refused it, and expiry stretched a scan past its limit](../bugs/UC5-UC9-scans-beside-deadlines.md) | fixed in part |
+| [WIDE2: A range waits for owners that have none of its keys](../bugs/WIDE2-a-range-waits-for-owners-that-have-none-of-its-keys.md) | open |
 
 ## Fixed bugs
 
@@ -46,11 +50,13 @@ These are the [journal](../README.md)'s pages on scans across shards, and walks 
 |---|
 | [C32. Pipelined scans each waited their own 6 s if a failing read stood between them](../bugs/C32-reads-between-scans-made-each-wait-again.md) |
 | [C33. A holder that served one hot shard's scans was taken to be short of CPU](../bugs/C33-a-holder-that-served-scans-was-called-slow.md) |
+| [CN5. A count of a million fresh keys of one tag ran out of time](../bugs/CN5-a-count-of-fresh-keys-ran-out-of-time.md) |
 | [Many ranges beside a large write in them get nodes found down (FK2, FK3)](../bugs/FK2-ranges-beside-a-large-write-fell-nodes.md) |
 | [GC1 and GC2. Walks that never ended, or ended early](../bugs/GC1-GC2-walks-that-never-ended-or-ended-early.md) |
 | [GM2. The paced scans of closed connections still ran](../bugs/GM2-scans-of-closed-connections-were-charged.md) |
 | [K13. With thousands of shards, scans were refused after an orderly restart](../bugs/K13-scans-are-refused-while-many-shards-move.md) |
 | [LD4. `DBSIZE` at a node left out a shard that arrived during the count](../bugs/LD4-dbsize-missed-a-shard-that-arrived.md) |
+| [LOG1: A scan showed a key as absent seconds after its relative expiry began to run](../bugs/LOG1-a-scan-passed-a-late-relative-expiry.md) |
 | [PL2. Pipelined paced scans were refused in a resize](../bugs/PL2-pipelined-paced-scans-were-refused-in-a-resize.md) |
 | [PL3. Commands behind paced scans failed in a failover](../bugs/PL3-commands-behind-paced-scans-failed-in-a-failover.md) |
 | [R14. Stock tools could not count a node's keys](../bugs/R14-stock-tools-cannot-count-keys.md) |

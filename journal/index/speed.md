@@ -26,6 +26,7 @@ These are the [journal](../README.md)'s pages on the cost of requests, overload,
 | [What is left of a write's cost on owners and backups](../flat-writes.md) | decision | current |
 | [Why seven write nodes stop short of 2 million writes a second](../full-loops.md) | decision | current |
 | [What a light load costs](../light-load.md) | decision | current |
+| [One budget for each turn of the loop](../long-turns.md) | decision | current |
 | [What the compiler can give](../optimized-packages.md) | decision | current |
 | [Overload without collapse](../overload.md) | decision | current |
 | [What packets cost in the rollout mix](../packets.md) | decision | current |
@@ -67,6 +68,7 @@ These are the [journal](../README.md)'s pages on the cost of requests, overload,
 
 | Bug | State |
 |---|---|
+| [LIM2: A surge of reads of stored values collapses](../bugs/LIM2-a-surge-of-reads-of-stored-values-collapses.md) | open |
 | [R32, R47. A start in debt, and failures that were never explained](../bugs/R32-R47-a-slow-start-and-failures-never-explained.md) | open |
 | [U2. A failover takes a write node's debt past its limit](../bugs/U2-a-failover-passes-the-debt-limit.md) | fixed in part |
 | [U3. With thousands of shards, a merge node passed the formula for memory](../bugs/U3-many-shards-pass-the-memory-formula.md) | fixed in part |
@@ -78,8 +80,13 @@ These are the [journal](../README.md)'s pages on the cost of requests, overload,
 | Bug |
 |---|
 | [CM1. One small transaction stopped every write node in turn](../bugs/CM1-one-transaction-felled-every-write-node.md) |
+| [CR1: Pipelined `EXPIRE`s kept whole values that no budget counted](../bugs/CR1-pipelined-expires-kept-whole-values.md) |
 | [E2. A record that took long to copy was copied again](../bugs/E2-a-slow-record-was-copied-twice.md) |
 | [H12. Memory grows without bound behind a hung disk](../bugs/H12-memory-grows-behind-a-hung-disk.md) |
+| [LIM1. Pipelined reads of one large value stopped every write node in turn](../bugs/LIM1-reads-of-one-large-value-felled-every-write-node.md) |
+| [LIM4. Cold conditional writes beside many small records stopped every write node in turn](../bugs/LIM4-lookups-beside-small-records-felled-every-write-node.md) |
+| [LIM5. When a busy tag's owner died, the search for receipts stopped every other write node](../bugs/LIM5-the-search-for-receipts-felled-the-heirs.md) |
+| [LIM7. Short scans of a tag with over 512 fresh keys stopped every write node in turn](../bugs/LIM7-short-scans-of-a-large-tag-felled-every-write-node.md) |
 | [PG1. One slow sample made waiting clients pass for a stream](../bugs/PG1-one-slow-sample-held-waiting-clients-back.md) |
 | [R53. Clients that stall on their slot map hold up the others](../bugs/R53-stalled-clients-hold-up-slot-maps.md) |
 | [R57. Cold reads take a holder far past the formula for memory](../bugs/R57-cold-reads-pass-the-memory-formula.md) |

@@ -64,9 +64,18 @@ These are the [journal](../README.md)'s pages on memtables, runs, merges, copies
 
 | Bug | State |
 |---|---|
+| [CR3: Garbage stays beside values that compress well](../bugs/CR3-garbage-stays-beside-values-that-compress-well.md) | open |
 | [H15. A merge node that could take no file kept its shards for ever](../bugs/H15-a-merge-node-that-could-take-no-file.md) | fixed in part |
+| [KB11. Work grew with the square of a shard's files, and all manifests took one turn](../bugs/KB11-work-grew-with-the-square-of-a-shards-files.md) | fixed in part |
 | [L1. Deleting never freed the only holder of a second zone](../bugs/L1-deleting-never-freed-a-zones-only-holder.md) | fixed in part |
 | [A rebuild flooded thin links and never finished](../bugs/RB1-a-rebuild-flooded-thin-links.md) | fixed in part |
+| [TREE1: Reclaiming large values fills a merge node](../bugs/TREE1-reclaiming-large-values-fills-a-merge-node.md) | open |
+| [TREE3: A shard that has lost a file stops its neighbours](../bugs/TREE3-a-shard-that-has-lost-a-file-stops-its-neighbours.md) | open |
+| [TREE4: A backup that has fallen behind never catches up under writes](../bugs/TREE4-a-backup-that-has-fallen-behind-never-catches-up-under-writes.md) | open |
+| [TREE5: Samples of long keys fill a merge node](../bugs/TREE5-samples-of-long-keys-fill-a-merge-node.md) | open |
+| [TREE6: One crash makes a full cluster unreadable](../bugs/TREE6-one-crash-makes-a-full-cluster-unreadable.md) | open |
+| [TREE7: Full holders wait for each other](../bugs/TREE7-full-holders-wait-for-each-other.md) | open |
+| [TREE9: Nothing old expires while a merge node is awaited](../bugs/TREE9-nothing-old-expires-while-a-merge-node-is-awaited.md) | open |
 
 ## Fixed bugs
 
@@ -100,6 +109,7 @@ These are the [journal](../README.md)'s pages on memtables, runs, merges, copies
 | [O60. A former holder that returned deleted the only copy of the files that its shard was stuck on](../bugs/O60-a-former-holder-deleted-the-last-copy.md) |
 | [O62. `tercet verify` never ended while another holder's disk was full or hung](../bugs/O62-verify-never-ended-beside-a-full-disk.md) |
 | [OP7. `tercet verify` passed what it had not checked](../bugs/OP7-verify-passed-what-it-had-not-checked.md) |
+| [OUT5: A disk that was mounted under a running node had its log deleted](../bugs/OUT5-a-late-mount-destroyed-the-real-logs.md) |
 | [OX1. Holders of three times the data refused overwrites half of the time](../bugs/OX1-small-holders-refused-overwrites.md) |
 | [R18. A full cluster could not delete its way out after a change of leader](../bugs/R18-a-full-cluster-after-a-change-of-leader.md) |
 | [R33. A full disk had no room to merge a large table](../bugs/R33-a-full-disk-had-no-room-for-a-table.md) |
@@ -112,6 +122,7 @@ These are the [journal](../README.md)'s pages on memtables, runs, merges, copies
 | [T4. A holder that could save no manifest stayed `Healthy`](../bugs/T4-a-holder-that-could-save-no-manifest.md) |
 | [TP2. With many shards, deletions freed a full disk far too late](../bugs/TP2-many-shards-kept-a-full-disk-full.md) |
 | [TP3. Deletions left a full backup no room for their own merges](../bugs/TP3-deletions-left-no-room-for-their-merges.md) |
+| [TREE10: A merge node that was paused and replaced installed its old output](../bugs/TREE10-a-replaced-merge-node-installed-its-old-output.md) |
 | [UO9. The advice of `verify` took a node down](../bugs/UO9-verifys-advice-took-a-node-down.md) |
 | [VF1. `verify` called a whole log behind while a change of epoch was unfinished](../bugs/VF1-verify-failed-in-an-unfinished-change-of-epoch.md) |
 | [X13. `remove` of a stopped node let the only sound copy go](../bugs/X13-remove-of-a-stopped-node-did-not-wait-for-verifying.md) |

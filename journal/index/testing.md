@@ -47,6 +47,7 @@ These are the [journal](../README.md)'s pages on the simulator, the checkers, an
 
 | Bug | State |
 |---|---|
+| [KB5 and others: Open bugs that were found in the records](../bugs/KB-open-bugs-from-the-records.md) | open |
 | [R67. Seeds waited longer after a lost disk than status asked for](../bugs/R67-seeds-waited-longer-than-status-asked.md) | fixed in part |
 | [R71. The bound for naming a thin link holds on most seeds only](../bugs/R71-a-thin-link-may-first-pass-for-an-outage.md) | open |
 | [R74. `tercet check` missed two planted faults](../bugs/R74-the-check-missed-two-planted-faults.md) | fixed in part |

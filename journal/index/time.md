@@ -36,6 +36,7 @@ These are the [journal](../README.md)'s pages on expiry, remembered versions and
 | [ST2 to ST7. What the fixes of time left, and what they cost](../bugs/ST2-ST7-what-the-fixes-of-time-left.md) | fixed in part |
 | [UC1, UC2, UC6, UC7, UC8, UC11, UC12. Each node trusted its own boot clock](../bugs/UC1-UC2-UC6-UC7-UC8-UC11-UC12-a-boot-clock-was-trusted.md) | fixed in part |
 | [V13: Keys expired late once fast clocks were put right](../bugs/V13-keys-expired-late-after-fast-clocks.md) | fixed in part |
+| [V13: Clocks that no daemon had synced expired keys early](../bugs/V13-unsynced-clocks-were-believed.md) | fixed in part |
 
 ## Fixed bugs
 
@@ -48,13 +49,16 @@ These are the [journal](../README.md)'s pages on expiry, remembered versions and
 | [HW5, HW6, HW11. Deadlines were set on arrival, and judged by another time](../bugs/HW5-HW6-HW11-deadlines-were-set-on-arrival.md) |
 | [JC1 to JC4, JC7. A minority's time won](../bugs/JC1-JC2-JC3-JC4-JC7-a-minoritys-time-won.md) |
 | [JC10. A node of 0.4.0 took a time from before a stop](../bugs/JC10-an-old-node-took-a-time-from-before-a-stop.md) |
+| [LOG3: While its owner's time was unknown, a past deadline did not delete its key](../bugs/LOG3-a-past-deadline-was-stored-while-the-time-was-unknown.md) |
 | [NL2, NL3. A confirmation that most machines missed was undone, or spread a wrong time](../bugs/NL2-NL3-a-missed-confirmation-was-undone.md) |
 | [O30. After one salvage under a clock past 2109, a returning holder deleted the only copy](../bugs/O30-a-salvage-under-a-clock-past-2109.md) |
 | [OP1, CO1. Lowering `keep_versions_for` ended the versions of keys that had already expired](../bugs/OP1-CO1-a-lower-setting-ended-versions-of-expired-keys.md) |
+| [OT7: At a standby, TTL goes by the clock](../bugs/OT7-at-a-standby-ttl-goes-by-the-clock.md) |
 | [PC1. Just after the clocks stepped back, a future deadline deleted its key](../bugs/PC1-a-step-back-deleted-keys-with-future-deadlines.md) |
 | [QC1, QC2. `confirm-time` beside nodes of 0.4.0, and on full disks](../bugs/QC1-QC2-confirm-time-beside-old-nodes-and-full-disks.md) |
 | [R13. A version was shown past its deadline while the owner was slow](../bugs/R13-a-version-shown-past-its-deadline.md) |
 | [RC2, RC4, ST1. Steps back that raised no doubt in time](../bugs/RC2-RC4-steps-back-that-raised-no-doubt.md) |
+| [SN1: A confirmation of the time was never saved](../bugs/SN1-a-confirmation-was-never-saved.md) |
 | [UC4, TS1. A doubt about the time changed new deadlines, and `confirm-time` could confirm the wrong clocks](../bugs/UC4-TS1-spans-and-confirmations-in-a-doubt.md) |
 | [W4a. A minority of wrong clocks brought deleted keys back](../bugs/W4a-a-minority-of-clocks-decided.md) |
 | [W4b. A short jump of most clocks brought deleted keys back](../bugs/W4b-a-jump-of-most-clocks.md) |

@@ -32,9 +32,22 @@ of the code.
 | [Text as its author saw it](../spelling.md) | decision | current |
 | [One move of the files, and three tables](../structure.md) | decision | current |
 | [A limit on threads](../thread-limit.md) | decision | current |
+| [Tools that undo no later order, and harm no source](../tools-and-later-orders.md) | decision | current |
 | [Finding the cause](../details/finding-the-cause.md) | reference | as of 016d6a7b |
 | [The load generator](../details/load-generator.md) | reference | as of 016d6a7b |
 | [The full notes of releases 0.1.0 to 0.5.0](../details/releases.md) | reference | as of 016d6a7b |
+
+## Bugs that are not wholly fixed
+
+| Bug | State |
+|---|---|
+| [KB2: A second run of a killed import overwrites later writes](../bugs/KB2-a-killed-import-is-run-again.md) | fixed in part |
+| [TB1: A repeated import misses its checkpoint](../bugs/TB1-a-repeated-import-misses-its-checkpoint.md) | open |
+| [TB2: A sliding expiry hinders a rollback](../bugs/TB2-a-sliding-expiry-hinders-a-rollback.md) | open |
+| [TB3: A failed deletion hinders a rollback](../bugs/TB3-a-failed-deletion-hinders-a-rollback.md) | open |
+| [TB4: Slow readers of a large value stop the feed](../bugs/TB4-slow-readers-of-a-large-value-stop-the-feed.md) | open |
+| [TOOL3: A busy stream starves a filtered one](../bugs/TOOL3-a-busy-stream-starves-a-filtered-one.md) | open |
+| [TOOL6: The feed shows gaps where the archive has no hole](../bugs/TOOL6-the-feed-shows-gaps-where-the-archive-has-no-hole.md) | open |
 
 ## Fixed bugs
 
@@ -44,16 +57,26 @@ of the code.
 | [An import dropped rows, and reported none](../bugs/BK8-an-import-dropped-rows.md) |
 | [EY1: An export through a gateway did not say that it read a standby](../bugs/EY1-an-export-through-a-gateway-hid-a-standby.md) |
 | [JO1: An import sent acknowledged rows again](../bugs/JO1-an-import-sent-acknowledged-rows-again.md) |
+| [KB1: A rollback brings back a key that tercet delete has covered](../bugs/KB1-a-rollback-revives-an-erased-key.md) |
+| [KB6: A rollback leaves a cleared version cleared](../bugs/KB6-a-rollback-leaves-a-version-cleared.md) |
 | [MA3: An import that is resumed loads acknowledged rows again](../bugs/MA3-a-resumed-import-loads-rows-again.md) |
 | [O10. `local down` of a copied folder killed the original cluster](../bugs/O10-a-copy-of-a-local-cluster.md) |
 | [O24. Three slips in reading flags](../bugs/O24-slips-in-reading-flags.md) |
 | [The runbook's upgrade from 0.1.0 stopped at version 2](../bugs/OP3-the-runbook-stopped-at-version-2.md) |
 | [`tercet local up --set` succeeded without making the setting](../bugs/OP5-local-up-ignored-a-setting.md) |
+| [OT1: A rollback brings back a key that a client has since expired](../bugs/OT1-a-rollback-revives-a-key-that-was-expired.md) |
+| [OT2: A rollback trusts the log from when the cluster was a standby](../bugs/OT2-a-rollback-trusts-a-standbys-log.md) |
+| [OT4: A row of CSV that has expired deletes the live key](../bugs/OT4-an-expired-csv-row-deletes-a-key.md) |
 | [R6. `tercet bench` destroyed real values that its sample missed](../bugs/R6-the-bench-overwrote-real-values.md) |
 | [RI1. An import took a replica that had lost its primary](../bugs/RI1-an-import-took-a-stale-replica.md) |
 | [RK1, RK2. Later writes that a rollback can't see](../bugs/RK1-RK2-later-writes-that-a-rollback-cannot-see.md) |
 | [`cluster.sh up` created an empty cluster on hosts with a past](../bugs/TO14-the-script-created-a-second-cluster.md) |
 | [A finished export went back to the last one in a power cut](../bugs/TO9-an-export-vanished-in-a-power-cut.md) |
+| [TOOL1: An import makes Redis evict keys, and reports success](../bugs/TOOL1-an-import-makes-redis-evict.md) |
+| [TOOL2: A rollback leaves a key lost that expires under it](../bugs/TOOL2-a-rollback-misses-a-key-that-expires.md) |
+| [TOOL4: Later range deletions make a rollback fall behind for good](../bugs/TOOL4-range-deletions-stall-a-rollback.md) |
+| [TOOL5: A rollback whose user lacks +multi writes with no guard](../bugs/TOOL5-a-rollback-writes-with-no-guard.md) |
+| [TOOL7: After an unclosed quote, an import does not say how to go on](../bugs/TOOL7-an-import-does-not-say-how-to-go-on.md) |
 | [UO6. A repeated flag silently dropped all but its last value](../bugs/UO6-a-repeated-flag-dropped-a-value.md) |
 | [XO2: An export that was cut before its first mark passed for whole](../bugs/XO2-an-export-that-was-cut-early-passed-for-whole.md) |
 | [Commands from far away opened no link](../bugs/far-commands-opened-no-link.md) |

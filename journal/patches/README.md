@@ -42,6 +42,7 @@ Begin a new patch with a line such as `Base: 016d6a7b. Result: No gain.`, and na
 | [ordered-memtable](ordered-memtable.patch) | 9a33f8a | Lost to the hashed memtable. | [The memtable: hashed and sorted at flush, or ordered](../memtable.md) |
 | [pause-trace](pause-trace.patch) | 54d6cec | A tracer of slow turns of the loop. | [Why slots paused](../pauses.md) |
 | [peers-first](peers-first.patch) | 4ec383a4 | A trial of the order in which a loop reads. Not kept. | [What the steps of the new write path gained, on an idle machine](../speed-step-by-step.md); [What is left in the cost and the tail of a write](../write-costs.md) |
+| [planted-faults-of-the-read-stage](planted-faults-of-the-read-stage.patch) | 9009a7a0 | Tests catch each of its 16 faults, which $PLANT chooses by number. | [Reads across shards](../reads-across-shards.md) |
 | [read-to-end-first](read-to-end-first.patch) | 154393da | It did not end the refusals of a client with a backlog. | [BL1. A backlog kept its own bars up](../bugs/BL1-a-backlog-kept-its-own-bars-up.md) |
 | [readers-in-every-second-round](readers-in-every-second-round.patch) | 2b509ee5 | No gain, and reads waited longer. | [A gateway serves a stream in rounds](../gateway-rounds.md) |
 | [reads-at-a-beat](reads-at-a-beat.patch) | 737470ab | No gain beyond the noise, and reads took 1 ms longer. | [What packets cost in the rollout mix](../packets.md); [Reads in stages](../staged-reads.md) |
@@ -55,7 +56,7 @@ Begin a new patch with a line such as `Base: 016d6a7b. Result: No gain.`, and na
 | [skimming-lz4](skimming-lz4.patch) | 40626231 | Gains 1% on values like the generator's, and nothing on text. | [The last microsecond of a write](../the-last-microsecond.md) |
 | [spaced-sends](spaced-sends.patch) | 96433e8 | Saved sends, and no latency. | [What grew with the cluster](../scaling.md) |
 | [staged-index](staged-index.patch) | 6b1fd5ff | Took more CPU. | [What the top costs on the rollout mix](../top-cost.md) |
-| [stalls-hide-no-longer-one](stalls-hide-no-longer-one.patch) | e43c8d03 | No test failed without it. It is in since [KB7](../bugs/KB7-a-stutter-hid-a-longer-stall.md). | [Tests that fail now and then](../tests-that-fail-now-and-then.md) |
+| [stalls-hide-no-longer-one](stalls-hide-no-longer-one.patch) | e43c8d03 | No test fails without it. | [KB7. A stutter hid a longer stall](../bugs/KB7-a-stutter-hid-a-longer-stall.md); [Tests that fail now and then](../tests-that-fail-now-and-then.md) |
 | [texts-past-the-caches](texts-past-the-caches.patch) | ed894e9a | No gain. | [A gateway takes a pipeline in runs](../gateway-runs.md) |
 | [third-write-node](third-write-node.patch) | c670876 | Needs three write nodes, and sends each record once more. | [The log's third member](../third-member.md) |
 | [two-flushes-in-flight](two-flushes-in-flight.patch) | 4ec383a4 | No gain. | [What the steps of the new write path gained, on an idle machine](../speed-step-by-step.md); [What is left in the cost and the tail of a write](../write-costs.md) |
