@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <filesystem>
-
 #include "cli/commands.h"
 #include "cli/data_flags.h"
 #include "cli/flags/tls_flags.h"
@@ -81,13 +79,6 @@ Result<> Load(const ImportFlags& flags, const std::function<Result<>(transfer::I
   });
 }
 
-std::string TargetOf(const DataFlags& data) {
-  if (!data.gateway.host.empty()) return ToString(data.gateway);
-  if (data.cluster.dir.empty()) return ToString(data.cluster.controllers.front());
-  std::error_code ignored;
-  return std::filesystem::canonical(data.cluster.dir, ignored);
-}
-
 Result<> Import(const ImportFlags& flags) {
   if (flags.missing && flags.overwrite) return Fail(Code::kUsage, "--missing and --overwrite exclude each other");
   if (flags.file.empty() == flags.redis.address.host.empty()) {
@@ -101,7 +92,7 @@ Result<> Import(const ImportFlags& flags) {
   }
   return transfer::Input::Open(flags.file).and_then([&](transfer::Input input) {
     return Load(flags, [&](transfer::Importer& importer) {
-      return importer.LoadFile(std::move(input), flags.start, flags.part, TargetOf(flags.data));
+      return importer.LoadFile(std::move(input), flags.start, flags.part);
     });
   });
 }

@@ -76,6 +76,15 @@ auto ArchiveEndsAt(UnixMs second) {
                           FormatTime(second), FormatTime(TimeOfDayNow())));
 }
 
+Result<std::vector<transfer::Undoer::Since>> SinceOf(archive::Changes& changes,
+                                                     std::span<const archive::Change> batch) {
+  return changes.UnwrittenUpTo(batch).map([&](const std::vector<std::optional<LogIndex>>& indexes) {
+    std::vector<transfer::Undoer::Since> since(batch.size());
+    for (size_t i = 0; i < batch.size(); ++i) since[i] = {indexes[i], changes.IsCovered(batch[i])};
+    return since;
+  });
+}
+
 class Rollback {
  public:
   Rollback(const RollbackFlags& flags, archive::Repository& place) : flags_(flags), place_(place) {}
@@ -175,7 +184,7 @@ class Rollback {
 
   // Waits until the log has every write from before this command and before `past`, and all but the last few seconds.
   // It waits for as long as it gains on the present.
-  Result<std::vector<std::optional<LogIndex>>> ReadLog(archive::Changes& changes,
+  Result<std::vector<transfer::Undoer::Since>> ReadLog(archive::Changes& changes,
                                                        std::span<const archive::Change> batch, UnixMs past) const {
     UnixMs least_lag = UINT64_MAX;
     for (UnixMs gained_at = 0;; std::this_thread::sleep_for(kArchivePollEvery)) {
@@ -183,7 +192,7 @@ class Rollback {
       if (!second) return Fail(second.error());
       const UnixMs now = TimeOfDayNow();
       const UnixMs lag = now - std::min(now, *second);
-      if (*second > std::max(must_pass_, past) && lag <= kMostUnseenMs) return changes.UnwrittenUpTo(batch);
+      if (*second > std::max(must_pass_, past) && lag <= kMostUnseenMs) return SinceOf(changes, batch);
       if (lag < least_lag) std::tie(least_lag, gained_at) = std::pair(lag, now);
       if (now > gained_at + kArchivePatienceMs) return ArchiveEndsAt(*second);
     }

@@ -193,6 +193,28 @@ def test_a_server_that_is_short_of_memory_loses_no_key(port, tmp_path, policy, s
             assert done.returncode == 1 and "maxmemory-policy noeviction" in done.stderr
 
 
+def test_a_full_replica_is_imported(port, tmp_path):
+    follows = ["--replicaof", "127.0.0.1", str(port), "--masterauth", PASSWORD, "--repl-diskless-sync-delay", "0"]
+    with (Cluster(tmp_path / "cluster", shards=4, gateway=1) as cluster, valkey(tmp_path, *follows) as second,
+          redis.Redis(port=port, password=PASSWORD) as primary, redis.Redis(port=second, password=PASSWORD) as replica):
+        primary.mset({f"key{number}": "v" for number in range(1000)})
+        wait_until(lambda: replica.dbsize() == 1000 and replica.info()["master_link_status"] == "up")
+        replica.config_set("maxmemory-policy", "allkeys-lru", "maxmemory", 1)
+        assert "Rows loaded: 1000." in outcome(*import_from(cluster, second)).stdout
+        assert replica.dbsize() == 1000
+
+
+def test_a_server_that_names_no_limit_of_memory_is_imported(port, tmp_path):
+    def without_memory(words):
+        return [b"INFO", b"replication", b"stats", b"keyspace"] if words[0] == b"INFO" else None
+
+    with (Cluster(tmp_path / "cluster", shards=4, gateway=1) as cluster,
+          redis.Redis(port=port, password=PASSWORD) as source, meddling(port, without_memory) as middle):
+        source.set("key", "value")
+        done = outcome(*import_from(cluster, middle))
+        assert done.returncode == 0 and "Rows loaded: 1." in done.stdout
+
+
 def test_evictions_that_others_cause_fail_the_import(port, tmp_path):
     with (Cluster(tmp_path / "cluster", shards=4, gateway=1) as cluster,
           redis.Redis(port=port, password=PASSWORD) as source):

@@ -115,6 +115,20 @@ def test_every_bad_row_gets_advice_and_from_line_passes_it_if_its_end_is_known(c
     assert [client.get(f"inch{number}") for number in (1, 2, 3)] == [b"night", b"5 inch", b"day"]
 
 
+def test_an_unfinished_import_is_found_after_a_mending_and_at_any_address_of_its_cluster(cluster, client, tmp_path):
+    file = tmp_path / "rows.csv"
+    file.write_text("key,value\nmended1,day\nmended2,5,inch\n")
+    assert cluster.run("import", file, check=False).returncode == 1
+    client.set("mended1", "night")
+    assert "has not finished" in tercet("import", file, f"--connect={cluster.host}:{cluster.port}", check=False).stderr
+    file.write_text("key,value\nmended1,day\nmended2,5 inch\n")
+    assert "The file has changed" in cluster.run("import", file, check=False).stderr
+    with Cluster(tmp_path / "other", shards=1, gateway=1) as other:
+        assert "Rows loaded: 2." in other.run("import", file).stdout
+    cluster.run("import", file, "--from-line=3")
+    assert [client.get("mended1"), client.get("mended2")] == [b"night", b"5 inch"]
+
+
 def test_the_last_row_of_each_key_wins_though_an_owner_is_killed(cluster, client):
     def lines(turn):
         return "".join(f"kill:{number},{turn}\n" for number in range(5000))
@@ -312,6 +326,19 @@ def test_a_second_run_of_a_killed_import_loads_no_row_again_unasked(tmp_path, ho
             loaded += sent
         assert how == signal.SIGKILL or loaded == [line for line in lines if line >= first_line]
     assert os.listdir(tmp_path) == ["rows.csv"]
+
+
+@pytest.mark.parametrize("first", [[], ["--from-line=2"]])
+def test_no_earlier_command_passes_for_the_choice_to_send_doubtful_rows_again(tmp_path, first):
+    file = tmp_path / "rows.jsonl"
+    file.write_text('{"key":"a","value":"v"}\n{"key":"b","value":"v"}\n')
+    commands = [first]
+    for _ in range(3):
+        _, errors = import_to_mock(file, lambda _: None, "--part", *commands[-1])
+        for flags in commands:
+            assert "has not finished" in import_to_mock(file, lambda _: ":1", "--part", *flags)[1]
+        commands.append(re.findall(r"add (--from-line [^.]*)", errors)[-1].split())
+    assert import_to_mock(file, lambda _: ":1", "--part", *commands[-1])[0] == 0
 
 
 BEHIND_A_FENCE = "so it was not sent; an earlier command of this connection and slot was refused"

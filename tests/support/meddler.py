@@ -28,8 +28,8 @@ def _read(source: BinaryIO) -> tuple[bytes, Any]:
 
 
 @contextmanager
-def meddling(port: int, judge: Callable[[Words], str | None]) -> Iterator[int]:
-    """Gives its port. `judge` sees each command before the server does, and may name a fault."""
+def meddling(port: int, judge: Callable[[Words], str | Words | None]) -> Iterator[int]:
+    """Gives its port. `judge` sees each command before the server does, and may name a fault or another command."""
     def serve() -> None:
         with (suppress(OSError), listener.accept()[0] as near, socket.create_connection(("127.0.0.1", port)) as far,
               near.makefile("rb") as commands, far.makefile("rb") as replies):
@@ -48,7 +48,7 @@ def meddling(port: int, judge: Callable[[Words], str | None]) -> Iterator[int]:
                         ask(b"DISCARD\r\n" if words[0] == b"EXEC" else b"NO-SUCH-COMMAND\r\n")
                     reply = b"-NOPERM refused by the test\r\n"
                 else:
-                    reply = ask(command)
+                    reply = ask(b" ".join(fault) + b"\r\n" if isinstance(fault, list) else command)
                 if words[0] in (b"MULTI", b"EXEC"):
                     in_transaction = words[0] == b"MULTI" and fault != REFUSE
                 if fault == HANG_UP:

@@ -43,6 +43,8 @@ class Changes {
   // For each key: the last record of writes that has been read, unless the log up to there has a write or a no-op of
   // the key after the period.
   Result<std::vector<std::optional<LogIndex>>> UnwrittenUpTo(std::span<const Change> batch);
+  // Whether a deletion by pattern has covered the key since. That is no write of it by itself.
+  bool IsCovered(const Change& change) const { return shards_.at(change.shard).after.Covers(change.key); }
   // The keys of this batch and of those that follow, as many as one owner can surely track.
   Result<Strings> KeysAhead(std::span<const Change> batch);
 

@@ -52,15 +52,16 @@ Result<> LaterWrites::ReplaceRangesByKeys(ShardImage& period) {
 Result<std::vector<bool>> LaterWrites::Name(const Query& query) {
   return keys_.Find(query).map([&](const Found& found) {
     std::vector<bool> named(query.keys.size());
-    for (size_t i = 0; i < named.size(); ++i) {
-      const std::string key(query.keys[i]);
-      const uint32_t slot = SlotOf(key);
-      named[i] = found.decided[i] || boost::icl::contains(ranges_, key) ||
-                 std::ranges::any_of(slots_by_pattern_, [&](const auto& each) {
-                   return boost::icl::contains(each.second, slot) && GlobMatches(each.first, key);
-                 });
-    }
+    for (size_t i = 0; i < named.size(); ++i)
+      named[i] = found.decided[i] || boost::icl::contains(ranges_, std::string(query.keys[i]));
     return named;
+  });
+}
+
+bool LaterWrites::Covers(std::string_view key) const {
+  const uint32_t slot = SlotOf(key);
+  return std::ranges::any_of(slots_by_pattern_, [&](const auto& each) {
+    return boost::icl::contains(each.second, slot) && GlobMatches(each.first, key);
   });
 }
 

@@ -7,7 +7,7 @@
 
 namespace tercet::archive {
 
-// Which keys of one shard the log names after a period: by a write, or by a no-op of the key, a range or a pattern.
+// Which keys of one shard the log names after a period: by a write, or by a no-op of the key or a range.
 // Ranges are merged, and compared with the period's keys only when they fill their room. So a client that deletes one
 // range again and again costs no more than one that deletes keys.
 class LaterWrites {
@@ -19,6 +19,8 @@ class LaterWrites {
   Result<> Note(std::string_view batch, ShardImage& period);
   // For each of the query's keys.
   Result<std::vector<bool>> Name(const Query& query);
+  // Whether a deletion has been announced with a pattern that fits the key.
+  bool Covers(std::string_view key) const;
 
  private:
   Result<> NoteKey(std::string_view key);

@@ -46,6 +46,7 @@ Result<CheckpointFile> CheckpointFile::Open(const Input& input, std::string_view
     if (struct stat found{}; !file || fstat(file.get(), &found) != 0 || !S_ISREG(found.st_mode)) continue;
     if (flock(file.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK)
       return Fail(Code::kUnavailable, "the same import is running already");
+    saved.inherited_ = lseek(file.get(), 0, SEEK_END) > 0;
     saved.file_ = std::move(file);
     saved.fingerprint_ = input.identity()->fingerprint;
     saved.kernel_ = posix::KernelId().value_or(1);
@@ -76,16 +77,19 @@ Result<> CheckpointFile::CheckGoesOn(const Start& start) const {
       std::quoted(saved.with_doubts.done);
   if (!fields || !line.starts_with(ChecksumOf(text))) return refuse("How far it came is not known");
   saved.without_doubts.line = saved.with_doubts.line = number;
-  if (fingerprint != fingerprint_ || start == saved.without_doubts || start == saved.with_doubts || start.line > number)
-    return {};
+  if (start == saved.without_doubts || start == saved.with_doubts || start.line > number) return {};
+  const std::string_view changed =
+      fingerprint == fingerprint_ ? ""
+                                  : "The file has changed since, so go on only if its earlier lines have not moved. ";
   if (kernel != 0 && kernel != kernel_) {
     return refuse(
-        fmt::format("Its machine has stopped, so any row from line {} on may or may not be loaded. To send "
+        fmt::format("{}Its machine has stopped, so any row from line {} on may or may not be loaded. To send "
                     "those again, which undoes what clients have since written to their keys, add {}",
-                    number, saved.with_doubts.Flags()));
+                    changed, number, saved.with_doubts.Flags()));
   }
-  if (!saved.has_doubts()) return refuse(saved.HowToGoOn());
-  return refuse(fmt::format("Some rows from line {} on may or may not be loaded. {}", number, saved.HowToGoOn()));
+  if (!saved.has_doubts()) return refuse(fmt::format("{}{}", changed, saved.HowToGoOn()));
+  return refuse(
+      fmt::format("{}Some rows from line {} on may or may not be loaded. {}", changed, number, saved.HowToGoOn()));
 }
 
 void CheckpointFile::Save(const Checkpoint& checkpoint, bool final) {

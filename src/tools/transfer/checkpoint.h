@@ -34,12 +34,15 @@ struct Checkpoint {
 class CheckpointFile {
  public:
   // `task` tells imports of one file apart. A pipe gets none, since nothing would tell it from the next.
-  // It fails if an earlier import has not finished, unless `start` goes on from there.
+  // It fails if an earlier import has not finished, unless `start` goes on from there. That holds for a changed
+  // file too, since the usual change is the mending of a bad row.
   static Result<CheckpointFile> Open(const Input& input, std::string_view task, const Start& start, Notice notice);
 
   // Call it before the rows are sent. The last of a run is `final`.
   void Save(const Checkpoint& checkpoint, bool final);
   void Remove();
+  // Whether this run goes on from an earlier one.
+  bool inherited() const { return inherited_; }
 
  private:
   explicit CheckpointFile(Notice notice) : notice_(std::move(notice)) {}
@@ -51,6 +54,7 @@ class CheckpointFile {
   uint64_t fingerprint_ = 0;
   uint64_t kernel_ = 0;
   bool synced_ = false;
+  bool inherited_ = false;
 };
 
 }  // namespace tercet::transfer

@@ -5,9 +5,11 @@
 #include <atomic>
 #include <csignal>
 
+#include "base/unsent_writes.h"
 #include "tools/transfer/csv.h"
 #include "tools/transfer/json_lines.h"
 #include "tools/transfer/redis_walk.h"
+#include "tools/transfer/undo.h"
 
 namespace tercet::transfer {
 namespace {
@@ -85,10 +87,14 @@ Result<> Importer::ReadFile(Input& input, const LineSink& sink, bool may_be_part
   return ReadCsv(input, take, notice_);
 }
 
-Result<> Importer::LoadFile(Input input, const Start& start, bool may_be_part, std::string_view target) {
+Result<> Importer::LoadFile(Input input, const Start& start, bool may_be_part) {
   // Rows that are sent to a connection which never opens would count as in doubt.
   if (Result<> ready = writes_.PassOver(start.done).and_then([this] { return cluster_.Await(); }); !ready) return ready;
-  const std::string task = fmt::format("{} {}-{}", target, slots_.first, slots_.last);
+  // A cluster has many addresses. Those that do not tell their ids, as to a user without +info, count as one.
+  const Result<uint64_t> id = ClusterIdOf(cluster_);
+  if (!id && id.error().code == Code::kUnavailable && !ErrorHasClause(id.error().message, "answered: NOPERM"))
+    return Fail(id.error());
+  const std::string task = fmt::format("{} {}-{}", id.value_or(0), slots_.first, slots_.last);
   Result<CheckpointFile> saved = CheckpointFile::Open(input, task, start, notice_);
   if (!saved) return Fail(saved.error());
   CatchInterruption();
@@ -111,7 +117,11 @@ Result<> Importer::LoadFile(Input input, const Start& start, bool may_be_part, s
   const Checkpoint checkpoint = CheckpointAt(next_line, start, writes_.DoneOutOfTurn(true));
   const bool finished = all_read && !writes_.first_open();
   const bool untouched = start == Start() && loaded() == 0 && !checkpoint.has_doubts();
-  finished || untouched ? saved->Remove() : saved->Save(checkpoint, true);
+  if (finished || untouched) {
+    saved->Remove();
+  } else if (rows > 0 || !saved->inherited()) {
+    saved->Save(checkpoint, true);
+  }
   if (finished || checkpoint.without_doubts == Start()) return done;
   done.error().message += fmt::format(". {}{}", NameDoubts(), checkpoint.HowToGoOn());
   return done;
@@ -120,8 +130,9 @@ Result<> Importer::LoadFile(Input input, const Start& start, bool may_be_part, s
 Checkpoint Importer::CheckpointAt(uint64_t next_line, const Start& start, std::string maybe_sent) const {
   const uint64_t line = writes_.first_open().value_or(next_line);
   Checkpoint checkpoint{{line, std::move(maybe_sent)}, {line, writes_.DoneOutOfTurn()}};
-  // The same command again must not pass for a choice. A zero at the end changes nothing.
-  if (checkpoint.has_doubts() && checkpoint.with_doubts == start) checkpoint.with_doubts.done += '0';
+  // Neither this command nor an earlier one must pass for a choice. Zeros at the end change nothing.
+  if (checkpoint.has_doubts() && line == start.line && start.done.starts_with(checkpoint.with_doubts.done))
+    checkpoint.with_doubts.done = start.done + '0';
   return checkpoint;
 }
 

@@ -16,8 +16,8 @@ class Importer {
       : cluster_(cluster), writes_(cluster), rule_(std::move(rule)), slots_(slots), notice_(std::move(notice)) {}
 
   // JSON Lines or CSV. A failure names the line from which to go on, since all rows before it are loaded.
-  // SIGINT and SIGTERM then end it as a failure does. `target` names the cluster.
-  Result<> LoadFile(Input input, const Start& start, bool may_be_part, std::string_view target);
+  // SIGINT and SIGTERM then end it as a failure does.
+  Result<> LoadFile(Input input, const Start& start, bool may_be_part);
   // The strings of the database that the client has selected.
   Result<> LoadRedis(Client& redis, RedisWatch& watch);
 

@@ -39,8 +39,10 @@ Result<InfoFields> AskInfo(Client& redis) {
 
 bool IsReplica(InfoFields& info) { return info["role"] == "slave" || info["role"] == "replica"; }
 
-// A policy named `volatile-` takes only keys that have an expiry.
+// A policy named `volatile-` takes only keys that have an expiry. A replica evicts none by default, and if it is set
+// to, its primary still has them.
 bool MayEvict(InfoFields& info) {
+  if (info["maxmemory"].empty() || (IsReplica(info) && info["master_link_status"] == "up")) return false;
   const std::string& policy = info["maxmemory_policy"];
   if (policy == "noeviction" || info["maxmemory"] == "0") return false;
   return !policy.starts_with("volatile-") || std::ranges::any_of(info, [](const auto& field) {

@@ -108,8 +108,8 @@ Result<> Undoer::Undo(std::span<const Mistake> batch, const ReadLog& read_log) {
 // The errands that stay are those that a failure has left open.
 Result<> Undoer::Settle(std::vector<Errand>& errands, const ReadLog& read_log) {
   for (UnixMs past = tracked_at_, settled_at = TimeOfDayNow(); !errands.empty(); past = TimeOfDayNow()) {
-    const auto indexes = read_log(past);
-    if (!indexes) return Fail(indexes.error());
+    const auto since = read_log(past);
+    if (!since) return Fail(since.error());
     Result<> answered;
     for (size_t first = 0; first < errands.size() && answered && !error_; first += kKeysAtOnce) {
       const auto some = std::span(errands).subspan(first, std::min(kKeysAtOnce, errands.size() - first));
@@ -118,7 +118,7 @@ Result<> Undoer::Settle(std::vector<Errand>& errands, const ReadLog& read_log) {
       answered = cluster_.Await().map([&] {
         if (error_ && !MayPass(*error_)) return;
         const UnixMs now = TimeOfDayNow();
-        for (Errand& errand : some) Decide(errand, (*indexes)[errand.number], now);
+        for (Errand& errand : some) Decide(errand, (*since)[errand.number], now);
       });
     }
     answered = cluster_.Await();
@@ -177,21 +177,24 @@ void Undoer::NoteState(Errand& errand, size_t part, const wire::Token& reply) {
   if (sound) ++seen.sound_parts;
 }
 
-void Undoer::Decide(Errand& errand, std::optional<LogIndex> unwritten_up_to, UnixMs now) {
+void Undoer::Decide(Errand& errand, const Since& since, UnixMs now) {
   const Errand::Seen& seen = errand.seen;
   if (seen.sound_parts != kReads.size()) return;
   // The cluster decides what has expired, and not this machine's clock. If a write removed it, the condition fails.
   const Row after = AsOf(errand.mistake->after, seen.live ? 0 : UINT64_MAX);
   // A key that is gone forgets its version in time.
   const bool same_version = seen.version == after.version || (!seen.live && !seen.version);
+  // The write of a version does not fail if the key expires first.
+  const bool may_revive = !seen.live || (errand.lacks_version() && seen.expires_at != 0);
   if (seen.Shows(AsOf(errand.mistake->before, now), seen.has_value_before) && !errand.lacks_version()) {
     errand.state = State::kBackAlready;
-  } else if (!unwritten_up_to || !same_version || !seen.Shows(after, seen.has_value_after)) {
+  } else if (!since.unwritten_up_to || (since.covered && may_revive) || !same_version ||
+             !seen.Shows(after, seen.has_value_after)) {
     errand.state = State::kLeft;
   } else if (dry_run_) {
     errand.state = State::kPutBack;
   } else {
-    Write(errand, *unwritten_up_to, now);
+    Write(errand, *since.unwritten_up_to, now);
   }
 }
 
@@ -265,18 +268,19 @@ Result<> Undoer::CountSettled(std::vector<Errand>& errands) {
 
 Result<uint64_t> ClusterIdOf(Client& cluster) {
   constexpr std::string_view kField = "\ncluster_id:";
-  uint64_t id = 0;
+  std::optional<uint64_t> id;
   const auto read = [&](wire::Reply reply) -> Result<> {
     const std::string_view text = reply[0].text;
     const size_t field = text.find(kField);
-    if (field == std::string_view::npos)
-      return Fail(Code::kInvalid, "--connect must name a gateway of release 0.6.0 or later; or give --control instead");
-    std::from_chars(text.data() + field + kField.size(), text.data() + text.size(), id, 16);
+    if (field != std::string_view::npos)
+      std::from_chars(text.data() + field + kField.size(), text.data() + text.size(), id.emplace(), 16);
     return {};
   };
   while (true) {
     if (Result<> asked = cluster.Call({"INFO", "tercet"}, read); !asked) return Fail(asked.error());
-    if (id != 0) return id;
+    if (!id)
+      return Fail(Code::kInvalid, "--connect must name a gateway of release 0.6.0 or later; or give --control instead");
+    if (*id != 0) return *id;
     if (Result<> again = cluster.SitOut("CLUSTERDOWN the gateway has not reached a node"); !again)
       return Fail(again.error());
   }

@@ -23,8 +23,14 @@ struct Mistake {
 // higher of its two versions, so that neither the mistake's messages nor older ones can win again.
 class Undoer {
  public:
-  // Reads the log past a time of day. Gives that index for each mistake of the batch, unless its key was written.
-  using ReadLog = std::function<Result<std::vector<std::optional<LogIndex>>>(UnixMs past)>;
+  // What the log shows of a key after the mistake.
+  struct Since {
+    std::optional<LogIndex> unwritten_up_to;  // Unless it was written.
+    // By the pattern of a deletion. That stands only for absent keys, since the deletion writes each live one.
+    bool covered = false;
+  };
+  // Reads the log past a time of day, and gives that for each mistake of the batch.
+  using ReadLog = std::function<Result<std::vector<Since>>(UnixMs past)>;
 
   // `on_left` gets the `before` of each key that is left.
   Undoer(Client& cluster, bool dry_run, RowSink on_left);
@@ -43,7 +49,7 @@ class Undoer {
 
   void Read(Errand& errand);
   void NoteState(Errand& errand, size_t part, const wire::Token& reply);
-  void Decide(Errand& errand, std::optional<LogIndex> unwritten_up_to, UnixMs now);
+  void Decide(Errand& errand, const Since& since, UnixMs now);
   void Write(Errand& errand, LogIndex unwritten_up_to, UnixMs now);
   // Sends MULTI and the commands. If a right is withdrawn, MULTI may be refused, and they then run by themselves.
   void Queue(Errand& errand, std::span<const std::string> commands, bool writes);

@@ -67,8 +67,10 @@ std::vector<std::string> KeysOfSlots(std::string_view pattern, Slots slots) {
 // The walk finds no key that is absent, though a rollback could bring it back. So the log gets the pattern itself. That
 // comes first: a key is then either put back before the walk begins, or not at all.
 Result<> AnnounceDeletion(Client& cluster, std::string_view pattern, Slots slots, const Notice& notice) {
+  // It can't be taken back, so a walk that is refused from the start must not leave it behind.
+  Result<> done = Walk(cluster, "SCANFROM", pattern, slots).Next([](wire::Reply) { return Result<>(); });
+  if (!done) return done;
   Writes writes(cluster);
-  Result<> done;
   for (const std::string& key : KeysOfSlots(pattern, slots))
     done = done.and_then([&] { return writes.Add(key, Encoded({"WILLDEL", key, pattern})); });
   done = done.and_then([&] { return writes.Finish(); });
@@ -127,6 +129,7 @@ Result<> DeleteKeys(Client& cluster, std::string_view pattern, Slots slots, bool
       done = writes.WithDoubts(done.and_then([&] { return writes.Finish(); }));
       keys = writes.applied();
     }
+    if (!done && !dry_run) done.error().message += ". A rollback may still leave deleted the absent keys that fit";
     if (progress.Due()) notice(fmt::format("Keys so far: {}.", keys));
   }
   return done;
