@@ -15,10 +15,17 @@ inline constexpr std::string_view kSlowRepository = "the archive's repository is
 // What the connections of one feed share, and what they tell their clients of it.
 class Context final : public resp::Host {
  public:
-  Context(Runtime& runtime, std::shared_ptr<const archive::Repository> repository, size_t cache_bytes)
-      : runtime_(runtime), repository_(std::move(repository)), caches_(std::make_shared<Caches>(cache_bytes)) {}
+  Context(Runtime& runtime, std::shared_ptr<const archive::Repository> repository, size_t cache_bytes,
+          size_t reply_room)
+      : runtime_(runtime),
+        repository_(std::move(repository)),
+        caches_(std::make_shared<Caches>(cache_bytes)),
+        reply_room_(reply_room) {}
 
   Source source() const { return {repository_, caches_, runtime_.Now()}; }
+  size_t free_reply_bytes() const { return reply_room_ - std::min(reply_room_, reply_bytes); }
+  // A reply leaves as much room as it takes, so that slow readers of large ones never stop the smaller ones.
+  bool HasRoomFor(size_t bytes) const;
 
   Runtime& runtime() const override { return runtime_; }
   bool is_primary() const override { return true; }
@@ -41,6 +48,7 @@ class Context final : public resp::Host {
   Runtime& runtime_;
   const std::shared_ptr<const archive::Repository> repository_;
   const std::shared_ptr<Caches> caches_;
+  const size_t reply_room_;
   mutable resp::Activity activity_;
 };
 

@@ -18,7 +18,7 @@ constexpr Duration kLongestStall = 2s;
 Server::Server(Runtime& runtime, std::shared_ptr<const archive::Repository> repository, Options options)
     : runtime_(runtime),
       options_(std::move(options)),
-      context_(runtime, std::move(repository), options_.cache_bytes),
+      context_(runtime, std::move(repository), options_.cache_bytes, options_.reply_bytes),
       keyring_(runtime, options_.passwords, options_.sources, [this] { OnUsersChanged(); }),
       give_turns_(runtime, [this] { GiveTurns(); }),
       poller_(runtime, kPollEvery, [this] { Poll(); }),
@@ -73,11 +73,15 @@ void Server::OnUsersChanged() {
 }
 
 void Server::GiveTurns() {
-  while (!queue_.empty() && turns_ < kMostTurns && context_.reply_bytes < options_.reply_bytes) {
-    Session& session = sessions_.at(queue_.front());
-    queue_.pop_front();
+  for (auto next = queue_.begin(); next != queue_.end() && turns_ < kMostTurns;) {
+    Session& session = sessions_.at(*next);
+    if (!context_.HasRoomFor(session.needed_room())) {
+      ++next;
+      continue;
+    }
+    next = queue_.erase(next);
     ++turns_;
-    const size_t share = (options_.reply_bytes - context_.reply_bytes) / kRepliesInRoom;
+    const size_t share = context_.free_reply_bytes() / kRepliesInRoom;
     session.TakeTurn(std::clamp(share, resp::kSmallBytes, kMostReplyBytes), life_.Bind([this] {
       --turns_;
       give_turns_.Request();
@@ -97,7 +101,9 @@ void Server::StartReadAhead(const Xread& xread) {
 void Server::Poll() {
   behind_ = std::ranges::count_if(sessions_, [](const auto& each) { return each.second.behind(); });
   for (auto& [id, session] : sessions_) session.Poll();
-  const bool crowded = context_.reply_bytes >= options_.reply_bytes;
+  const bool crowded = context_.free_reply_bytes() == 0 || std::ranges::any_of(sessions_, [this](const auto& each) {
+                         return !context_.HasRoomFor(each.second.needed_room());
+                       });
   std::vector<uint64_t> ended;
   for (const auto& [id, session] : sessions_) {
     const bool in_the_way = crowded && session.stalled_for() > kLongestStall;

@@ -13,6 +13,9 @@ constexpr size_t kMostInputBytes = 64 * kKiB;
 constexpr std::string_view kTooLong = "ERR a command to the change feed may be at most 64 KiB";
 constexpr std::string_view kNoAuth = "NOAUTH Authentication required.";
 constexpr std::string_view kUsersUnknown = "TRYAGAIN this feed's users file can't be used; its /health says why";
+constexpr Duration kRoomPatience = 30s;
+constexpr std::string_view kNoRoom =
+    "TRYAGAIN the feed has no room for this reply until other clients have read theirs";
 
 std::optional<resp::Denial> CheckXread(const resp::Permit& permit) {
   const auth::Privilege privilege = auth::FeedPrivilege();
@@ -107,6 +110,10 @@ void Session::AskForTurn() {
 void Session::TakeTurn(size_t most_bytes, Task done) {
   if (!wait_ || wait_->stage != Wait::Stage::kQueued) return done();
   wait_->stage = Wait::Stage::kReading;
+  if (wait_->needed_room != 0) {
+    reserved_.Set(context_.reply_bytes, std::exchange(wait_->needed_room, 0));
+    wait_->sound_at = runtime_.Now();
+  }
   auto take = turn_life_.Bind([this](Result<Reading> reading) { OnRead(std::move(reading)); });
   runtime_.Compute(
       Pool::kArchive,
@@ -120,8 +127,16 @@ void Session::TakeTurn(size_t most_bytes, Task done) {
 
 void Session::OnRead(Result<Reading> reading) {
   wait_->stage = Wait::Stage::kResting;
+  const size_t reserved = reserved_.bytes();
+  reserved_.Set(context_.reply_bytes, 0);
   if (!context_.knows_its_users()) return SendError(kUsersUnknown);
   if (!reading) return OnReadError(reading.error());
+  if (const size_t bytes = reading->reply ? reading->reply->size() : 0;
+      bytes > reserved && !context_.HasRoomFor(bytes)) {
+    wait_->needed_room = bytes;
+    wait_->sound_at = runtime_.Now();
+    return AskForTurn();
+  }
   behind_ = reading->more;
   if (behind_) hooks_.is_behind(reading->rest);
   if (reading->reply) return Send(std::move(*reading->reply));
@@ -148,7 +163,9 @@ void Session::Poll() {
   if (client_.permit) trusted_at_ = runtime_.Now();
   if (!wait_) return;
   if (wait_->stage == Wait::Stage::kResting) return AskForTurn();
-  if (runtime_.Now() > wait_->sound_at + kRepositoryPatience) SendError(fmt::format("TRYAGAIN {}", kSlowRepository));
+  const bool lacks_room = wait_->needed_room != 0;
+  if (runtime_.Now() > wait_->sound_at + (lacks_room ? kRoomPatience : kRepositoryPatience))
+    SendError(lacks_room ? std::string(kNoRoom) : fmt::format("TRYAGAIN {}", kSlowRepository));
 }
 
 void Session::OnUsersChanged() {
@@ -174,6 +191,7 @@ void Session::Send(resp::Reply reply) {
   progress_at_ = runtime_.Now();
   if (!std::exchange(wait_, std::nullopt)) return;
   turn_life_.Reset();
+  reserved_.Set(context_.reply_bytes, 0);
   if (unread_bytes_ != 0) runtime_.After(1ms, life_.Bind([this] { Resume(); }));
 }
 

@@ -30,6 +30,8 @@ class Session final : StreamHandler {
   bool finished() const;
   // Whether its last turn ended before the archive did.
   bool behind() const { return behind_; }
+  // The size of a reply that was dropped for lack of room, while it waits to be read again.
+  size_t needed_room() const { return wait_ ? wait_->needed_room : 0; }
   // For how long the client has taken no byte of a reply that waits.
   Duration stalled_for() const { return unsent_.bytes() == 0 ? Duration() : runtime_.Now() - progress_at_; }
 
@@ -42,6 +44,7 @@ class Session final : StreamHandler {
     Instant deadline;
     Instant sound_at;  // When the repository last answered, or was first asked.
     Stage stage = Stage::kResting;
+    size_t needed_room = 0;
   };
 
   size_t OnInput(const Bytes& input) override;
@@ -71,6 +74,7 @@ class Session final : StreamHandler {
   std::optional<Wait> wait_;
   bool behind_ = false;
   resp::Charge unsent_;
+  resp::Charge reserved_;         // For the reply that is being read again.
   size_t undelivered_bytes_ = 0;  // At the last poll.
   Instant progress_at_;
   Instant trusted_at_;  // When it was last seen to be logged in, or else was opened.

@@ -449,6 +449,26 @@ TEST_F(ChangeFeed, ReadersBehindASlowLinkStayThoughTheirRepliesFillTheRoom) {
   for (PlainClient& reader : readers) EXPECT_GT(reader.Next().size(), kValueBytes);
 }
 
+TEST_F(ChangeFeed, SlowReadersOfALargeValueStopNoReaderOfSmallOnes) {
+  Begin({.reply_bytes = 4 * kMiB});
+  const UnixMs time = archive.AwaitPresent().value();
+  Put("large", std::string(8 * kMiB, 'x'));
+  Put("small", "v");
+  ASSERT_TRUE(archive.AwaitPresent());
+  world.RunFor(3s);
+  PlainClient slow = Connect();
+  PlainClient waiting = Connect();
+  PlainClient sound = Connect();
+  world.SlowLink(feed->host(), gateway.host(), {.bytes_per_second = 100 * kKiB});
+  slow.Send(ReadFrom(time, "changes/large"));
+  world.RunFor(1s);
+  waiting.Send(ReadFrom(time, "changes/large"));
+  world.RunFor(1s);
+  EXPECT_THAT(sound.Call(ReadFrom(time, "changes/small")), HasSubstr("key, small,"));
+  world.RunFor(30s);
+  EXPECT_THAT(waiting.Next(), StartsWith("-TRYAGAIN the feed has no room"));
+}
+
 TEST_F(ChangeFeed, AUserSeesOnlyKeysThatItMayReadAndNothingOnceItIsRemoved) {
   const auto users = std::make_shared<std::string>(
       "user billing on >b %R~bill:* %W~other:* +@read\nuser ingest on >i ~* +@all -xread\n");
