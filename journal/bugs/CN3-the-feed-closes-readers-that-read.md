@@ -10,6 +10,6 @@ Area: archive. Kind: bug. State: fixed.
 
 **Fix.** The 2 s count from when the undelivered bytes last changed.
 
-**What it costs.** Readers that take large values very slowly hold the room for that long, and the others wait.
+**What it costs.** Readers that take large values very slowly hold the room for that long, and other large replies wait. At first all replies did: [TB4](TB4-slow-readers-of-a-large-value-stop-the-feed.md).
 
 **Test.** `ChangeFeed.ReadersBehindASlowLinkStayThoughTheirRepliesFillTheRoom`.

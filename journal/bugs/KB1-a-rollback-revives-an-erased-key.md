@@ -8,7 +8,7 @@ Area: tools. Kind: bug. State: fixed.
 
 **Cause.** The command sends `DEL` only for the keys that it finds, so the log had no trace of the absent ones.
 
-**Fix.** It first sends `WILLDEL` for each slot in which keys may fit. The owner logs a no-op with the slot and the pattern, and stops vouching for the keys that fit. A rollback leaves exactly those. [The decisions](../tools-and-later-orders.md) have the options.
+**Fix.** It first sends `WILLDEL` for each slot in which keys may fit. The owner logs a no-op with the slot and the pattern, and stops vouching for the keys that fit. A rollback leaves those of them that are absent (at first it left all: [TB3](TB3-a-failed-deletion-hinders-a-rollback.md)). [The decisions](../tools-and-later-orders.md) have the options.
 
 **What it costs.** A deletion whose prefix has no whole tag begins with 16,384 small writes. While a gateway or an owner runs 0.6.0, the command warns and goes on as before. A rollback of 0.6.0 reads the no-op as an empty range.
 

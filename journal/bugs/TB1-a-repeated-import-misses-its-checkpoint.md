@@ -1,13 +1,15 @@
 # TB1: A repeated import misses its checkpoint
 
-Area: tools. Kind: bug. State: open.
+Area: tools. Kind: bug. State: fixed.
 
-**Found by** a tester (a model) who tried the tools' fixes on real processes.
+**Found by** a tester (a model), in the fix of [KB2](KB2-a-killed-import-is-run-again.md).
 
-**How it shows.** An import stopped at a bad row, clients wrote, and the same command ran again on the mended file. It undid 100 of 100 later writes, with exit code 0. Another address for the same cluster does the same, as can a second kill.
+**How it shows.** An unfinished import was run again, and undid 100 of 100 later writes with exit code 0: after its bad row was mended, at another address of the cluster, or after a second kill.
 
-**Cause.** `CheckGoesOn` lets any file with another fingerprint pass, and the checkpoint is named by the address as typed.
+**Cause.** A changed file passed for a new one. The checkpoint's name had the address as typed. And the advice after a second kill could equal the first command.
 
-**A fix, not yet tried.** Refuse a changed file too, and name the cluster by its id.
+**Fix.** A changed file is refused too, and the refusal says that it has changed. Comparing only the lines before the checkpoint would miss a mending of all rows at once. The name has the cluster's id. The advice to send rows again gains a digit each time.
 
-**Test.** `test_an_import_that_is_repeated_after_mending_a_row_undoes_no_write` in `tests/known/test_tools.py`.
+**What it costs.** One `INFO`. A job that puts a new file at the path of an unfinished import must remove the checkpoint. Clusters that do not tell their id (a user without `+info`, or a gateway of 0.5.0) count as one, and as another than the same cluster with its id.
+
+**Test.** `test_an_unfinished_import_is_found_after_a_mending_and_at_any_address_of_its_cluster` and `test_no_earlier_command_passes_for_the_choice_to_send_doubtful_rows_again`.

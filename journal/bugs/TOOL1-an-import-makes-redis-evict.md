@@ -8,7 +8,7 @@ Area: tools. Kind: bug. State: fixed.
 
 **Cause.** The import asked for 1,000 values at once, and unread replies count toward `maxmemory`. A key that had vanished was passed over in silence.
 
-**Fix.** `ReadRedis` asks for types and sizes first, and keeps the unread replies within a quarter of the server's free room. It uses no transaction. `RedisWatch` refuses a server that may evict and has under 512 KiB free, or no room for a value twice over. It fails if `evicted_keys` changes, and if `INFO` says nothing. [The decisions](../tools-and-later-orders.md) have the options.
+**Fix.** `ReadRedis` asks for types and sizes first, and keeps the unread replies within a quarter of the server's free room. It uses no transaction. `RedisWatch` refuses a server that may evict and has under 512 KiB free, or no room for a value twice over. It fails if `evicted_keys` changes, and if `INFO` says nothing. At first it also refused a full replica, which evicts nothing by default, and every server whose `INFO` lacks `maxmemory`. A tester (a model) saw that, and both are imported now, with the smallest window (`test_a_full_replica_is_imported`, `test_a_server_that_names_no_limit_of_memory_is_imported`). A full replica with no link is still refused, since it may be the last copy. [The decisions](../tools-and-later-orders.md) have the options.
 
 **What it costs.** A page takes one more round trip, and more on a server with little room. A server that is full and may evict needs `noeviction` first, since even a first `GET` makes it allocate. If the source's writers are not stopped, a key may get one write's value and the next one's expiry.
 

@@ -4,15 +4,12 @@ import contextlib
 import itertools
 import os
 import random
-import select
 import shutil
-import socket
 import subprocess
 import time
 
 from known.marks import known, promised
-from known.sites import PASSWORD, Site, connect, meters, must, sending, users
-from known.watch import meanwhile
+from known.sites import Site, connect, meters, must, sending
 from known.wire import Link
 from support.cluster import TERCET, Cluster, tercet
 from support.feed import feed
@@ -139,70 +136,14 @@ def test_a_snapshot_ends_beside_writes_though_an_owner_is_far(in_memory):
                     promised(False, "the snapshot had not ended after 30 s")
 
 
-@known("TB1", seconds=5)
-def test_an_import_that_is_repeated_after_mending_a_row_undoes_no_write(tmp_path):
-    file, rows = tmp_path / "rows.csv", "key,value\n" + "".join(f"k{number},file\n" for number in range(3000))
-    with Cluster(tmp_path / "cluster", shards=4, gateway=1) as cluster, connect(cluster) as link:
-        file.write_text(rows + "bad,1,2\nlast,file\n")
-        assert cluster.run("import", file, check=False).returncode != 0
-        assert must(link, [("SET", "k0", "client", "GET")]) == [b"file"]
-        file.write_text(rows + 'bad,"1,2"\nlast,file\n')
-        cluster.run("import", file, check=False)
-        promised(must(link, [("GET", "k0")]) == [b"client"], "the second run undid a later write")
-
-
-def keys_left_by_a_rollback(folder, mistake, afterwards, **shape):
-    keys = [f"tariff:{number}" for number in range(100)]
-    with archived(folder, **shape) as (cluster, link, history):
-        must(link, (("SET", key, "good") for key in keys))
+@known("OT1", seconds=15)
+def test_a_rollback_does_not_revive_a_key_that_was_told_to_expire_in_a_second(in_memory):
+    with archived(in_memory) as (cluster, link, history):
+        must(link, [("SET", "token", "valid")])
         to = quiet_second()
-        must(link, map(mistake, keys))
+        must(link, [("DEL", "token")])
         until = quiet_second()
-        afterwards(cluster, link, keys)
-        cluster.run("rollback", "--from", history, "--to", iso(to), "--until", iso(until), "--match=tariff:*")
-        return len(keys) - must(link, (("GET", key) for key in keys)).count(b"good")
-
-
-@known("TB2", seconds=15)
-def test_a_lookup_with_a_sliding_expiry_does_not_hinder_a_rollback(in_memory):
-    def look_up(_, link, keys):
-        must(link, (("GETEX", key, "EX", 3600) for key in keys))
-
-    left = keys_left_by_a_rollback(in_memory, lambda key: ("DEL", key), look_up)
-    promised(not left, f"{left} keys stay lost")
-
-
-@known("TB3", seconds=15)
-def test_a_failed_deletion_does_not_hinder_a_rollback(in_memory):
-    def fail_to_delete(cluster, *_):
-        (in_memory / "password").write_text(PASSWORD)
-        assert tercet("delete", f"--connect={cluster.host}:{cluster.port}", "--user=app", "--prefix=tariff:",
-                      f"--password-file={in_memory}/password", check=False).returncode != 0
-
-    left = keys_left_by_a_rollback(in_memory, lambda key: ("SET", key, "bad"), fail_to_delete,
-                                   **users(in_memory, app="~* +@all -scan"))
-    promised(not left, f"{left} keys keep the mistake's value")
-
-
-@known("TB4", seconds=30)
-def test_slow_readers_of_a_large_value_do_not_stop_the_feed(in_memory):
-    def read_a_little(connection):
-        if select.select([connection], [], [], 0)[0]:
-            connection.recv(10_000)
-
-    with archived(in_memory) as (_, link, history), reading(history) as reader:
-        begin = quiet_second() * 1000
-        must(link, [("SET", "firmware", os.urandom(15 << 20))])
-        time.sleep(4)
-        slow = [Link(reader.socket.getpeername()) for _ in range(32)]
-        for each in slow:
-            each.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 32768)
-            each.send([("XREAD", "BLOCK", 5000, "STREAMS", "changes", begin)])
-        with meanwhile(read_a_little, [each.socket for each in slow], every=0.1):
-            time.sleep(4)
-            since, end = int(time.time()) * 1000, time.monotonic() + 10
-            must(link, [("SET", "outage:1", "dark")])
-            reply = None
-            while "outage:1" not in str(reply) and time.monotonic() < end:
-                reply = reader.call("XREAD", "BLOCK", 1000, "STREAMS", "changes/outage:*", since)
-            promised("outage:1" in str(reply), f"after 10 s a quick reader had only {reply}")
+        must(link, [("EXPIRE", "token", 1)])
+        time.sleep(2)
+        cluster.run("rollback", "--from", history, "--to", iso(to), "--until", iso(until), "--match=token")
+        promised(must(link, [("GET", "token")]) == [None], "the key is back, with no deadline")

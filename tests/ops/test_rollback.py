@@ -20,6 +20,7 @@ import redis
 from faults.rig import shifted_clocks
 from ops.test_archive import follow_manual, read, refusal
 from support.cluster import TERCET, Cluster, tercet, wait_until
+from support.meddler import REFUSE, meddling
 from support.mock_s3 import MockS3
 
 LATER = 4_000_000_000_000
@@ -171,6 +172,8 @@ CASES: dict[str, tuple[Any, ...]] = {
     "expired by a span": ([OLD], [DEL], [("EXPIRE", 0)], "left", None, -2, None),
     "expired by a time": ([OLD], [DEL], [("PEXPIREAT", SOON, "NX")], "left", None, -2, None),
     "taken and expired": ([OLD], [DEL], [("GETEX", "PXAT", 1)], "left", None, -2, None),
+    "prolonged": ([OLD], [DEL], [("EXPIRE", 3600), ("PEXPIREAT", LATER)], "back", b"old", -1, None),
+    "taken and prolonged": ([OLD], [DEL], [("GETEX", "EX", 3600)], "back", b"old", -1, None),
     "not expired": ([OLD], [DEL], [("EXPIRE", 0, "XX"), ("GETEX",)], "back", b"old", -1, None),
     "deleted twice by mistake": ([OLD], [DEL, DEL], [], "back", b"old", -1, None),
     "not deleted again": ([OLD], [DEL], [("DELIFEQ", "old"), ("PERSIST",)], "back", b"old", -1, None),
@@ -291,6 +294,23 @@ def test_a_deletion_by_pattern_keeps_exactly_the_absent_keys_that_it_covered_del
         assert values(cluster, erased + others) == [None] * len(erased) + [b"old"] * len(others)
 
 
+@pytest.mark.parametrize("refused", [b"SCANFROM", b"DEL"])
+def test_a_deletion_by_pattern_that_failed_holds_back_no_live_key(refused: bytes) -> None:
+    keys = ["{t}live", "{t}absent"]
+    with new_cluster() as cluster:
+        cluster.run("archive", "start", "--to=history")
+        set_all(cluster, keys, "old")
+        to = next_second()
+        send(cluster, [("SET", keys[0], "bad"), ("DEL", keys[1])])
+        command = ["rollback", "--from=history", f"--to={to}", f"--until={next_second()}", "--match=*"]
+        with meddling(cluster.port, lambda words: REFUSE if words[0] == refused else None) as port:
+            said = refusal("delete", "--prefix={t}", f"--connect=127.0.0.1:{port}")
+        announced = refused == b"DEL"
+        assert ("A rollback may still leave deleted" in said) == announced
+        cluster.run(*command)
+        assert values(cluster, keys) == [b"old", None if announced else b"old"]
+
+
 def test_many_later_ranges_over_many_keys_do_not_hold_it_up() -> None:
     queue = [f"{{q}}{number:05}" for number in range(40_000)]
     with new_cluster(shards=64) as cluster:  # So that each shard has little room for ranges.
@@ -368,10 +388,22 @@ def test_it_goes_on_after_a_kill_and_through_a_failover_and_a_resize() -> None:
         command = [*make_mistake(cluster, keys), "--match=*}:tariff", "--skipped=left.jsonl"]
         set_all(cluster, keys[::1000], "bad")
 
-        with relay(cluster, at_first({b"IFEQ": lambda: first.kill()})) as connect:
+        forwarded, killed = [0], threading.Event()
+
+        def hold_all_but_the_first_writes(piece: bytes) -> None:
+            if sum(forwarded) >= 100:
+                killed.wait()
+            forwarded.append(piece.count(b"\nIFEQ\r"))
+
+        with relay(cluster, hold_all_but_the_first_writes) as connect:
             first = subprocess.Popen([TERCET, *command, connect])
+            try:
+                wait_until(lambda: sum(forwarded) >= 100, timeout=120)
+                wait_until(lambda: set(values(cluster, keys)) != {b"bad"})
+            finally:
+                first.kill()
+                killed.set()
             assert first.wait(120) == -9
-        wait_until(lambda: set(values(cluster, keys)) != {b"bad"})
 
         def disturb() -> None:
             cluster.add("write")

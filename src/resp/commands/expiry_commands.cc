@@ -63,8 +63,9 @@ void Expire(const Call& call, Reply& reply) {
     return RefuseInDoubt(reply);
   const bool applies = cell.live && options.Allow(static_cast<int64_t>(cell.expires_at), *deadline);
   if (applies) cell.Expire(options.expiry, call.now);
-  // It wants the key gone by then, as an absent one is. XX and GT ask for a deadline that it has.
-  if (!cell.live && !options.xx && !options.gt) cell.no_op = true;
+  // An order that can't prolong a key wants it gone, as an absent one is. XX and GT ask for a deadline that it has.
+  const bool only_shortens = options.nx || options.lt || options.expiry.IsOver(call.now);
+  if (!cell.live && only_shortens && !options.xx && !options.gt) cell.no_op = true;
   reply.Integer(applies ? 1 : 0);
 }
 
@@ -122,7 +123,7 @@ void GetEx(const Call& call, Reply& reply) {
   if (!expiry->Deadline(call.now)) return reply.Error(InvalidExpiry(call.args[0]));
   cell.Get(reply);
   if (cell.live) return cell.Expire(*expiry, call.now);
-  cell.no_op = true;
+  cell.no_op |= expiry->IsOver(call.now);
 }
 
 // clang-format off
