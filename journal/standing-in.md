@@ -9,7 +9,7 @@ A shard's next backup ships it while the first is cut off from the repository. A
 ## The rules
 
 1. **A write is stalled if no byte has moved for 2 s** (`LogHeadway`). Bytes that an earlier try of the object has sent don't count, so a store that takes each body and then refuses it is a stall.
-2. **A backup also asks for help if it loses ground:** it has a backlog, and has shipped less in 10 s than its shards logged.
+2. **A backup also asks for help if it loses ground:** it has a backlog, and has shipped less in 10 s than its shards logged. The bytes of the write under way count, and its end is not awaited ([TE1](bugs/TE1-nobody-stood-in-for-a-thin-link.md)).
 3. **Only a backup that has had neither trouble for 4 s begins to stand in** (`StandIns`), and it gives up if it loses ground itself. After an outage that all shared, nobody stands in. If more than four backups have been cut off in the last minute, it takes a second for each of them.
 4. **A backup searches the repository again only for shards that are likely to have had a stand-in.**
 

@@ -14,7 +14,7 @@ A backup also took a node's silence for a lack of the records, and gave the chai
 **Other ways.** The testers proposed that a former member ask the owner which of its records have committed. The owner can't always say: an opening leaves out the epochs that its checkpoint covers, so after two quick epochs nobody but the records themselves knows where the first ended. Longer lineages would have changed the succession of epochs for the archive's sake.
 The open records are among those that the archive needs, so the walk back succeeds whenever the nodes have all the records.
 
-**Cost.** `FetchCommitted` has two more fields, which release 0.6.0 ignores. Nodes of that release still drop records at a release. If an outage has outlasted the held log and one of the shard's members is dead too, the shard's new chain begins up to five minutes later than before.
+**Cost.** `FetchCommitted` has two more fields, which release 0.6.0 ignores. Nodes of that release still drop records at a release. If an outage had outlasted the held log and one of the shard's members was dead too, the shard's new chain began up to five minutes later than before. [TE2](TE2-a-dead-node-stopped-the-archive.md) has removed most of that cost.
 
 **Tests.** `ArchiveRestartOfMembers.*`, in which 6 to 8 of 64 chains broke for each seed before the fix. `ArchiveRestart.OfTheLastHolders*`, which failed too, and `HeldForTheArchive.AreAllThatARelease*`.
 A first form of the former, with 16 shards and syncs of 20 ms, passed without the fix: new members copied the records before any hand-off.

@@ -24,12 +24,19 @@ void Read(Logs& logs, const FetchCommitted& request, Callback<std::vector<Record
   logs.store().ReadKeptOrHeld(request.shard, wanted, std::move(done));
 }
 
+bool HoldExpired(const LogStore& store, const FetchCommitted& request) {
+  return request.shard < kSlotCount && request.first <= request.last &&
+         store.HoldExpired(request.shard, request.epoch, request.first);
+}
+
 }  // namespace
 
 void ServeCommitted(Peers& peers, Logs& logs) {
   peers.Serve<FetchCommitted>(
       [&logs](const Process&, const FetchCommitted& request, Responder<FetchCommitted> respond) {
-        Read(logs, request, [respond = std::move(respond)](const std::vector<Record>& records) mutable {
+        const bool expired = HoldExpired(logs.store(), request);
+        Read(logs, request, [expired, respond = std::move(respond)](const std::vector<Record>& records) mutable {
+          if (expired && records.empty()) return respond(Fail(Code::kNotFound, "the record is no longer held"));
           std::vector<Bytes> reply(records.size());
           std::ranges::transform(records, reply.begin(), &Record::bytes);
           respond(std::move(reply));

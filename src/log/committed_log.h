@@ -14,6 +14,7 @@ class Logs;
 //
 // The asker names the epoch of the records up to `last` if it can, since their holder may not know that they have
 // committed. If the epoch began after `first`, the reply may be its open record alone, which names the epochs before.
+// Such an asker gets kNotFound if the node held `first`, and has let it go for its age or for lack of room.
 struct FetchCommitted {
   static constexpr std::string_view kName = "log.fetch_committed";
   using Reply = std::vector<Bytes>;

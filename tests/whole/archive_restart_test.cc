@@ -198,6 +198,34 @@ TEST_P(ArchiveRestartInHaste, LeavesNoHoleUnlessTheLogOutgrowsItsHold) {
   EXPECT_THAT(cluster.Status().value().at("archive").at("holes"), testing::Not(testing::IsEmpty()));
 }
 
+class ArchiveAfterALongOutage : public testing::TestWithParam<size_t> {};
+INSTANTIATE_TEST_SUITE_P(ValueBytes, ArchiveAfterALongOutage, testing::Values(10, 3000),
+                         testing::PrintToStringParamName());
+
+TEST_P(ArchiveAfterALongOutage, GoesOnWithoutADeadWriteNode) {
+  Shape shape{.writes = 3};
+  shape.settings.debt_limit_bytes = 8 * kMiB;
+  Cluster cluster(1, shape);
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  ArchiveOperator archive(cluster);
+  ASSERT_TRUE(Succeeded(archive.Start()));
+  archive.drive().faults().open_fails = true;
+  const Diary diary(cluster, GetParam());
+  cluster.world().RunFor(60s);
+  cluster.host("write-3").CutPower();
+  cluster.world().RunFor(5s);
+  for (const std::string& name : cluster.Nodes(Role::kBackup)) {  // They forget the records that wait in memory.
+    cluster.host(name).Kill();
+    ASSERT_TRUE(Succeeded(cluster.Start(name)));
+    cluster.world().RunFor(3s);
+  }
+  archive.drive().faults() = {};
+  cluster.world().RunFor(30s);
+  EXPECT_GT(cluster.world().counter("archive.breaks"), 0);
+  EXPECT_LT(cluster.Status().value().at("archive").at("lag_ms"), 5000);
+  EXPECT_TRUE(Succeeded(diary.CheckAll(archive, 3, 2s)));
+}
+
 class ArchiveRestartOfMembers : public testing::TestWithParam<uint64_t> {};
 INSTANTIATE_TEST_SUITE_P(Seed, ArchiveRestartOfMembers, testing::Range<uint64_t>(1, 3),
                          testing::PrintToStringParamName());

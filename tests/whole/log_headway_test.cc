@@ -35,6 +35,19 @@ TEST_F(Headway, IsTroubleOnALinkThatIsSlowerThanTheWrites) {
   EXPECT_TRUE(troubled);
 }
 
+TEST_F(Headway, IsTroubleLongBeforeABacklogHasCrossedAThinLinkAfterAnOutage) {
+  const auto sent = headway.BeginTry(now);
+  headway.Look(now += 15s);
+  ASSERT_TRUE(headway.Stalled(now));
+  for (int second = 0; second < 12; ++second) {
+    *sent += 100;
+    headway.OnOwed(2000);
+    headway.Look(now += 1s);
+  }
+  EXPECT_FALSE(headway.Stalled(now));
+  EXPECT_TRUE(headway.losing_ground());
+}
+
 TEST_F(Headway, IsAStallIfEachTrySendsTheSameBytesInVain) {
   for (int tries = 0; tries < 4; ++tries) {
     *headway.BeginTry(now) += 1000;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 
@@ -24,22 +25,29 @@ class LogHeadway {
   // To be called several times a second.
   void Look(Instant now) {
     if (write_ && *write_->sent > write_->most_sent) {
-      write_->most_sent = *write_->sent;
+      const uint64_t before = std::exchange(write_->most_sent, *write_->sent);
       write_->moved_at = now;
+      if (window_) window_->shipped += write_->most_sent - before;
+      if (!window_) window_ = {now};
     }
     if (Stalled(now)) window_.reset();
+    // A backlog's object can take minutes on a thin link, so its end is not awaited.
+    if (write_ && now - write_->began > kBacklogAfter) JudgeWindow(now);
   }
   void OnOwed(uint64_t bytes) {
     if (window_) window_->owed += bytes;
   }
   // `crowded` says that more records wait than there is room for. Returns how long the object took, with all its tries.
   Duration OnWritten(uint64_t bytes, bool crowded, Instant now) {
-    const Duration took = now - std::exchange(write_, std::nullopt).value().began;
-    const bool backlog = crowded || took > kWindow / 2;
-    if (window_) window_->shipped += bytes;
-    if (backlog && window_ && now - window_->began < kWindow) return took;
-    losing_ground_ = backlog && window_ && window_->shipped < window_->owed;
-    window_ = {now};
+    const Write write = std::exchange(write_, std::nullopt).value();
+    const Duration took = now - write.began;
+    if (window_ && (crowded || took > kBacklogAfter)) {
+      window_->shipped += bytes - std::min(bytes, write.most_sent);
+      JudgeWindow(now);
+    } else {
+      losing_ground_ = false;
+      window_ = {now};
+    }
     return took;
   }
 
@@ -49,6 +57,7 @@ class LogHeadway {
 
  private:
   static constexpr Duration kWindow = 10s;
+  static constexpr Duration kBacklogAfter = kWindow / 2;  // Only the object of a backlog takes longer.
 
   struct Write {
     Instant began;
@@ -56,12 +65,18 @@ class LogHeadway {
     uint64_t most_sent = 0;
     std::shared_ptr<SentBytes> sent;
   };
-  // It begins at the end of a write, and holds no stall.
+  // It holds no stall.
   struct Window {
     Instant began;
     uint64_t owed = 0;
     uint64_t shipped = 0;
   };
+
+  void JudgeWindow(Instant now) {
+    if (!window_ || now - window_->began < kWindow) return;
+    losing_ground_ = window_->shipped < window_->owed;
+    window_ = {now};
+  }
 
   std::optional<Write> write_;
   std::optional<Window> window_;

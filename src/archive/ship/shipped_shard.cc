@@ -167,7 +167,14 @@ void ShippedShard::GiveUpIfStarved(const Follower& follower) {
 }
 
 // Silence is no lack. The members of a record's epoch may have it, and so may those of the next, which copied it.
+//
+// But if a write node has had to let the record go, the outage has outlasted what nodes hold. A backup's word does not
+// show that, since it has more shards and runs out of room first.
 bool ShippedShard::AwaitsKeeper() {
+  for (const auto& [id, expired] : lacking_) {
+    const NodeInfo* node = context_.map.Find(id);
+    if (expired && node != nullptr && node->role == Role::kWrite) return false;
+  }
   const size_t at = history_.SpanAt(writer_->next());
   bool awaits = false;
   for (const Span& span : std::span(history_.spans).subspan(at, std::min<size_t>(history_.spans.size() - at, 2))) {
@@ -242,7 +249,8 @@ void ShippedShard::Fetch(Task done) {
   }
   auto take = life_.Bind([this, source, chain = writer_->chain().id](const Result<std::vector<Bytes>>& reply) {
     fetching_ = false;
-    if (reply) lacking_.insert(source);
+    const bool expired = !reply && reply.error().code == Code::kNotFound;
+    if (reply || expired) lacking_[source] = expired;
     if (writer_ && writer_->chain().id == chain) OnFetched(reply.value_or(std::vector<Bytes>()));
   });
   context_.peers.Call(

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <deque>
-#include <set>
+#include <map>
 
 #include "archive/ship/audit.h"
 #include "archive/ship/chain_writer.h"
@@ -113,8 +113,8 @@ class ShippedShard {
   bool fetching_ = false;
   size_t misses_ = 0;  // In a row, and since the last tick at which every source had missed.
   std::optional<Instant> starved_since_;
-  std::set<NodeId> lacking_;  // They have answered since then.
-  LogIndex starved_at_ = 0;   // It has looked again whether another backup has shipped this record.
+  std::map<NodeId, bool> lacking_;  // They have answered since then. True if their hold of the record had expired.
+  LogIndex starved_at_ = 0;         // It has looked again whether another backup has shipped this record.
   Lifetime life_;
 };
 

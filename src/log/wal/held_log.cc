@@ -44,7 +44,13 @@ HeldLog::Found HeldLog::FindCommitted(ShardId shard, LogIndex first) const {
   return {};
 }
 
+LogIndex HeldLog::LastExpired(ShardId shard) const {
+  const auto at = last_expired_.find(shard);
+  return at != last_expired_.end() ? at->second : 0;
+}
+
 void HeldLog::Forget(ShardId shard) {
+  last_expired_.erase(shard);
   for (auto at = stretches_.lower_bound({shard, 0}); at != stretches_.end() && at->first.shard == shard;) {
     records_ -= at->second.locations.size();
     at = stretches_.erase(at);
@@ -56,7 +62,11 @@ void HeldLog::ForgetBefore(Instant time) {
 }
 
 void HeldLog::ForgetOldest() {
-  if (const auto stretch = stretches_.extract(by_age_.front().second)) records_ -= stretch.mapped().locations.size();
+  if (const auto stretch = stretches_.extract(by_age_.front().second)) {
+    records_ -= stretch.mapped().locations.size();
+    LogIndex& last = last_expired_[stretch.key().shard];
+    last = std::max(last, stretch.key().last);
+  }
   by_age_.pop_front();
 }
 

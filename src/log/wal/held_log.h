@@ -34,6 +34,8 @@ class HeldLog {
   Found Find(ShardId shard, Epoch epoch, LogIndex first) const;
   // Those that begin at `first`, and are known to have committed.
   Found FindCommitted(ShardId shard, LogIndex first) const;
+  // The shard's latest index that it has forgotten for its age, or for lack of room.
+  LogIndex LastExpired(ShardId shard) const;
   void Forget(ShardId shard);
   void ForgetBefore(Instant time);
 
@@ -63,6 +65,7 @@ class HeldLog {
   uint64_t serial_ = 0;
   std::map<Key, Stretch> stretches_;
   std::deque<std::pair<Instant, Key>> by_age_;
+  std::map<ShardId, LogIndex> last_expired_;
 };
 
 }  // namespace tercet

@@ -278,6 +278,13 @@ LogIndex LogStore::FirstKeptOrHeld(ShardId shard, Epoch epoch, LogIndex from) co
   return std::min(held.locations.empty() ? kNoEnd : held.first, keeps_later ? kept->second.first() : kNoEnd);
 }
 
+bool LogStore::HoldExpired(ShardId shard, Epoch epoch, LogIndex index) const {
+  if (FindReadable(shard, epoch, index) != nullptr) return false;
+  const HeldLog::Found held = held_.Find(shard, epoch, index);
+  if (held.locations.empty() || held.first != index) return index <= held_.LastExpired(shard);
+  return wal_.Retired(held.locations.front().segment);
+}
+
 void LogStore::ReadKeptOrHeld(ShardId shard, const Extent& wanted, Callback<std::vector<Record>> done) {
   if (FindReadable(shard, wanted.epoch, wanted.first) != nullptr) return Read(shard, wanted, std::move(done));
   const HeldLog::Found found = held_.Find(shard, wanted.epoch, wanted.first);

@@ -96,6 +96,8 @@ class LogStore {
   void ReadKeptOrHeld(ShardId shard, const Extent& wanted, Callback<std::vector<Record>> done);
   // `from`, if that would give the record. Otherwise the first of a later stretch of the epoch, or the highest index.
   LogIndex FirstKeptOrHeld(ShardId shard, Epoch epoch, LogIndex from) const;
+  // Whether this process has held the record, or a later one, and has let it go for its age or for lack of room.
+  bool HoldExpired(ShardId shard, Epoch epoch, LogIndex index) const;
 
   const ShardMemory& memory(ShardId shard) const;
   // The latest epoch that its memory or its records show it to have been sealed by, or to have joined.

@@ -46,6 +46,7 @@ class Wal {
 
   Location Append(std::string_view record);
   bool Synced(Location location) const { return location < synced_; }
+  bool Retired(SegmentId segment) const { return !segments_.contains(segment); }
   // What `work` appends, or awaits, may wait for company if nothing else needs a sync.
   template <class Work>
   void AtPace(SyncPace pace, const Work& work) {
