@@ -12,4 +12,4 @@ Area: archive. Kind: bug. State: fixed.
 
 **Cost.** None was measured. Relief still takes 10 s or more, as [standing in](../standing-in.md) says.
 
-**Test.** `Headway.IsTroubleLongBeforeABacklogHasCrossedAThinLinkAfterAnOutage`.
+**Test.** `Headway.IsTroubleLongBeforeABacklogHasCrossedAThinLinkAfterAnOutage`. In one rerun of the tester's case, the lag reached 25 s, of which the outage was 15 s, and then stayed within 1 s.
