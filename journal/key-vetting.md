@@ -26,7 +26,9 @@ All were judged by reading, against the manual's procedures. Only the last was b
 A process is **vetted** once it has had the file of over half of the listed write nodes and backups. It stays so through
 later changes, until it restarts or is found down. Until then it lets nobody in whenever it differs. It still votes and
 holds files. The node carries the hash that most had at its last vetting. While that is still theirs it has missed no
-change, so a new leader in the middle of a rollout holds nobody back.
+change, so a new leader in the middle of a rollout holds nobody back. But if a rollout passes its halfway point while nobody
+leads, the nodes that it has yet to reach look like ones that were away, and are held until it does. A tester showed
+that, with no error for clients, and we left it.
 
 ## What a second tester broke
 
@@ -38,6 +40,10 @@ A tester (a model) who had written none of it found four holes in the first vers
 | TA5 | Started the old node and the merge nodes first. It vetted itself. | "Most are heard" counted nodes that could put up no candidate. | Vetting takes a majority of one fixed electorate. |
 | TA4 | Had the frozen node return as the leader changed. | The node carried a plain flag, which only the last leader knew to be void. | The mark names a hash. A lifetime for the flag would have been one more timer. |
 | TA2 | Went back to a controller of 0.6.0, which gave the held node shards for good. | No verdict left the last one standing. | An answer with no verdict clears it. |
+
+A third tester then found two holes in those fixes, both where no file has a majority:
+[VT1](bugs/VT1-half-of-the-nodes-away-left-a-stale-mark.md) and [VT2](bugs/VT2-a-new-leader-released-a-held-node.md). The rule now is that less than a majority can hold a process, and only a
+majority or a changed file releases it.
 
 ## Details that matter
 

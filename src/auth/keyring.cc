@@ -108,7 +108,8 @@ KeyringState Keyring::state() const {
                      .file_check = file_check_,
                      .watchers_check = watchers_check_,
                      .admins = admins_,
-                     .vetted_under = vetted_under_};
+                     .vetted_under = vetted_under_,
+                     .held_with = held_with_};
   for (const Watched* file : {&users_file_, &secret_file_, &admins_file_}) {
     if (state.complaint.empty()) state.complaint = file->complaint;
   }
@@ -117,9 +118,10 @@ KeyringState Keyring::state() const {
 
 void Keyring::Heed(const KeyringVerdict& verdict) {
   vetted_under_ = verdict.vetted_under;
-  if (std::exchange(outdated_, verdict.outdated) == verdict.outdated) return;
-  outdated_ ? runtime_.Log(Severity::kError, kOutdatedUsers)
-            : runtime_.Log(Severity::kInfo, "this process has the cluster's users now, and lets them in");
+  const bool was_outdated = std::exchange(held_with_, verdict.held_with) != 0;
+  if (outdated() == was_outdated) return;
+  outdated() ? runtime_.Log(Severity::kError, kOutdatedUsers)
+             : runtime_.Log(Severity::kInfo, "this process has the cluster's users now, and lets them in");
   changed_();
 }
 

@@ -42,12 +42,12 @@ class Keyring {
 
   // The text of the file. See SecretsIn.
   const std::string& secret() const { return given_.secret; }
-  const std::shared_ptr<const Users>& users() const { return outdated_ ? withheld_ : users_; }
+  const std::shared_ptr<const Users>& users() const { return outdated() ? withheld_ : users_; }
   // The public keys of those who may give orders. None if there is no such file.
   const std::vector<std::string>& admins() const { return admins_; }
   KeyringState state() const;
   void Heed(const KeyringVerdict& verdict);
-  bool outdated() const { return outdated_; }
+  bool outdated() const { return held_with_ != 0; }
 
   enum class Sight : uint8_t { kAllowed, kUnknownUser, kDenied };
   // Whether an HTTP client may see status.
@@ -80,7 +80,7 @@ class Keyring {
   uint32_t file_check_ = KeyringState::kNoUsers;
   uint32_t watchers_check_ = KeyringState::kNoUsers;
   uint32_t vetted_under_ = 0;
-  bool outdated_ = false;
+  uint32_t held_with_ = 0;
   Watched secret_file_;
   Watched users_file_;
   Watched admins_file_;

@@ -20,7 +20,9 @@ struct KeyringState {
   uint32_t file_check = 0;          // Of all its users.
   uint32_t watchers_check = 0;      // Of those who may see status.
   std::vector<std::string> admins;  // Sorted.
-  uint32_t vetted_under = 0;        // As in the last KeyringVerdict.
+  // As in the last KeyringVerdict.
+  uint32_t vetted_under = 0;
+  uint32_t held_with = 0;
 
   friend bool operator==(const KeyringState&, const KeyringState&) = default;
 };
@@ -29,7 +31,7 @@ struct KeyringState {
 struct KeyringVerdict {
   // The hash that most had when it was last known to have missed no change of theirs. Zero if it never was, or has.
   uint32_t vetted_under = 0;
-  bool outdated = false;  // It lets nobody in.
+  uint32_t held_with = 0;  // The hash of its own users if they are outdated. It then lets nobody in.
   // The keys that may give orders, unless no process has an admins file.
   std::optional<std::vector<std::string>> admins;
 };

@@ -137,9 +137,10 @@ auto NoArchive() {
 Result<Json> AwaitArchive(AdminSession& session, const Logged& logged) {
   for (std::string told;; std::this_thread::sleep_for(kAskEvery)) {
     const auto status = session.Status();
-    if (!status) return Fail(status.error());
-    if (!KnowsTheArchive(*status)) {
-      if (std::exchange(told, kNoneServes) != kNoneServes) PrintLine(told);
+    if (!status && status.error().code != Code::kUnavailable) return Fail(status.error());
+    if (!status || !KnowsTheArchive(*status)) {
+      const std::string why = status ? std::string(kNoneServes) : "Waiting for a controller to lead.";
+      if (std::exchange(told, why) != why) PrintLine(told);
       continue;
     }
     Json archive = status->value("archive", Json());

@@ -227,6 +227,20 @@ def test_a_write_whose_log_stalls_is_not_acknowledged_after_a_take_over():
             writer.read_response()
 
 
+def test_a_demotion_waits_for_its_archive_through_an_outage_of_the_controllers():
+    with small_cluster() as cluster:
+        cluster.run("archive", "start", "--to=history")
+        Path("history").rename("away")
+        with subprocess.Popen(["timeout", "90", TERCET, "demote", "--dir=cluster"], stdout=subprocess.PIPE,
+                              text=True) as demote:
+            assert "Waiting for its archive" in demote.stdout.readline()
+            cluster.kill("control-1")
+            assert any("Waiting for a controller" in line for line in demote.stdout)
+            Path("away").rename("history")
+            cluster.start("control-1")
+            assert "has every write" in demote.stdout.read()
+
+
 def test_while_etcd_is_rebuilt_no_command_says_that_the_archive_is_off():
     def start(*arguments):
         return subprocess.Popen(["timeout", "90", TERCET, *arguments, "--dir=cluster"], stdout=subprocess.PIPE,

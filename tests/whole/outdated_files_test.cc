@@ -118,6 +118,28 @@ TEST_F(SkippedNode, OneThatReturnsToANewLeaderIsHeldToo) {
   ExpectTheLeaverShutOut();
 }
 
+TEST_F(SkippedNode, OneThatWakesIsHeldThoughHalfOfTheNodesWereAway) {
+  Spread(users, kBefore);
+  cluster.host("backup-2").Kill();
+  cluster.host("write-2").Pause(true);
+  world.RunFor(10s);
+  ChangeUsersBut("write-2");
+  cluster.host("write-2").Pause(false);
+  world.RunFor(10s);
+  EXPECT_THAT(Exchange("write-2", "AUTH leaver left\r\n"), Not(StartsWith("+OK")));
+}
+
+TEST_F(SkippedNode, OneThatIsHeldStaysSoWhenANewLeaderHearsItAlone) {
+  Spread(users, kBefore);
+  cluster.host("backup-1").Kill();
+  ChangeUsersBut("backup-1");
+  Start("backup-1");
+  world.RunFor(5s);
+  for (const std::string& name : cluster.Nodes()) cluster.host(name).Pause(name != "backup-1");
+  Start("control-1");
+  for (int i = 0; i < 10; ++i) EXPECT_THAT(Exchange("backup-1", "AUTH leaver left\r\n"), Not(StartsWith("+OK")));
+}
+
 TEST_F(SkippedNode, ALeaderThatWasSkippedShowsNoStatusToAUserWhoIsGone) {
   Spread(users, kBefore);
   cluster.host("control-1").Kill();

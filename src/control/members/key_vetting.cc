@@ -57,11 +57,14 @@ auth::KeyringVerdict KeyVetting::Judge(const KeyringState& state, bool serves_cl
   if (usual.of_majority && (own == usual.check || state.vetted_under == usual.check)) stayed_up = true;
   auth::KeyringVerdict verdict{.vetted_under = state.vetted_under, .admins = admins_};
   if (usual.of_majority) verdict.vetted_under = stayed_up ? usual.check : 0;
-  const bool differs = own != 0 && usual.check != 0 && own != usual.check;
+  // Less than a majority is enough to hold a process, and not to release it.
+  const bool differs =
+      own != 0 && ((usual.check != 0 && own != usual.check) || (own == state.held_with && !usual.of_majority));
+  const bool current = stayed_up || (usual.check != 0 && state.vetted_under == usual.check && state.held_with == 0);
   const bool admits_some = serves_clients || own != KeyringState::kNoUsers;
   // While most have no users file, a cluster is getting its first by a rolling restart.
   const bool has_users = users_.check != KeyringState::kNoUsers;
-  verdict.outdated = !stayed_up && verdict.vetted_under == 0 && differs && admits_some && has_users;
+  if (!current && differs && admits_some && has_users) verdict.held_with = own;
   return verdict;
 }
 

@@ -75,7 +75,8 @@ auth::KeyringVerdict Membership::JudgeKeyring(Node& node, const auth::KeyringSta
   const Role role = node.info().role;
   auth::KeyringVerdict verdict = key_vetting_.Judge(state, ServesClients(role), node.stayed_up);
   node.stayed_up = node.stayed_up && detector_.Of(node.id()).health != Detector::Health::kDown;
-  if (std::exchange(node.outdated, verdict.outdated) != verdict.outdated) Refresh(node);
+  const bool outdated = verdict.held_with != 0;
+  if (std::exchange(node.outdated, outdated) != outdated) Refresh(node);
   if (role != Role::kWrite) verdict.admins.reset();
   return verdict;
 }
