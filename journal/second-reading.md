@@ -40,3 +40,14 @@ among the tests.
 | OU6's pool of 6,000 may now be refused in part. | The same bound on memory, and a floor for those that are served. |
 | PR6 is an expected failure again, beside a count of links. | The same load. The count is 21,185 at cdc41916, against a limit of 3,600. No ordinary test asks that its writes succeed. |
 | `examiner_test.cc` and `gateway_repeats_test.cc` were split. | No line was lost. |
+
+## Edits since e838c61a
+
+Models that had written none of these changes read them.
+
+| Edit | Verdict |
+|---|---|
+| The tests of the time daemon's timer, and of the last release. | As strict. |
+| `QuietKeys.AWriteEndsExactlyTheKeysThatItNames` keeps its keys under one tag. | As strict. A real range never leaves a tag. |
+| `test_the_manuals_examples_work_as_written` restores before the switch. | As strict. The read that it no longer makes is asserted as a refusal elsewhere. |
+| The quarantine's tests, for [exact repeats](exact-repeats.md). | Most are as strict under the new rule. Four were weaker: the chain of cancellations, the prompt hang-up, the nameless reset, and the checker's excuses, which can't catch a return to fences by key. |

@@ -14,3 +14,5 @@ Every reader of a second warns unless the site is open, and so does a follower. 
 **Tests.** `Promotion.NoReaderTakesTheOldSiteForThePresent`, `Promotion.NorTheArchiveOfASourceThatWasLost*` and `test_the_archive_of_a_replaced_site_does_not_pass_for_the_present`.
 
 **Cost.** After a take-over that was given up, a restore needs `--at` with a time. A snapshot that is named by its id is read with no warning.
+
+**What is left.** Only a follower writes the fence. After `promote --take-over --switched-off --now` with none running, the old archive can't know, and `--at latest` reads it. A tester (a model) showed that. The standby itself has no access to that archive.

@@ -81,3 +81,7 @@ refused, so that search now ends at 4 MiB.
 the library has read an earlier one's refusal. That is [V5](V5-writes-passed-refusals.md), which no server can see.
 
 **Tests.** `tests/ops/gateway/test_backlogs.py`. Both fail on 0.6.0, where the clients were still refused after 20 s.
+
+A tester (a model) showed that this widens V5. For a client on another machine, "read" can only mean delivered. So in a
+remote redis-py pipeline, a write 10 MB behind a refused one of its slot now succeeds, though the library has read no reply.
+Release 0.6.0 refused it at 10 MB, and let it pass at 50 MB.
