@@ -23,7 +23,7 @@ before them, were the check's own mistake: it took a plain write behind a refusa
 | Where a fence keeps them | One shared hash table, whose cells name their owner | A Bloom filter needs generations and a process that clears them, and fences of watches last ten minutes. |
 | When memory is spent | The oldest marks become slots | Forgetting doubles writes. |
 | A stop | The session refuses, and the tracker judges its end like any other | A second parser knew nothing of `MULTI`. |
-| Refusals that cancel calls, which raise fences | A small call's refusal comes 200 ms late | The chain of origins let real resets pass. |
+| Refusals that cancel calls, which raise fences | A lone write's refusal comes 200 ms late, [and no other's](bugs/QR4-late-refusals-renewed-the-quarantine.md) | The chain of origins let real resets pass. |
 
 Releases 0.5.0 and 0.6.0 share the table of fences, and see whole slots. A stamp is stored inverted so that 0.6.0 does
 not take a new `Detail` for its own, and add slots to it without marks.

@@ -21,6 +21,7 @@ constexpr Duration kLongestPause = 5s;
 // A client that waits for a reply has read it by then.
 constexpr Duration kReadsWithin = 15ms;
 constexpr Duration kRefusesAfter = 200ms;
+constexpr Duration kShowsMarksAfter = 50ms;
 constexpr Duration kListensFor = 50ms;
 constexpr Duration kResetWithin = 100ms;
 
@@ -125,14 +126,16 @@ ConnectionTracker::Seam ConnectionTracker::FindSeam(uint64_t bytes) const {
   return !Pipelines() && bytes < kLeastPiece && BuffersPipelines(client_) ? Seam::kNewCall : Seam::kEither;
 }
 
-// A library that shares its connection reads while it writes, so it has had the older replies.
+// A library that shares its connection reads while it writes, so it has had the older replies. But ioredis reads none
+// for as long as its program computes.
 void ConnectionTracker::ForgetOldCalls(Duration rest) {
   const Instant now = context_.now;
   RecentWrites& written = requests_.written();
   if (rest >= kLongestPause) written.ForgetBefore(std::exchange(pause_ended_at_, now));
   // The client may have stood still, and have yet to read the replies from before that.
   if (now - pause_ended_at_ < kLongestPause) return;
-  const Duration longest = SharesConnection(client_) ? kLongestPause : SenderQuarantine::kLongestCall;
+  const bool has_read = SharesConnection(client_) && (local_ || !IsOneOf(client_, {"ioredis"}));
+  const Duration longest = has_read ? kLongestPause : SenderQuarantine::kLongestCall;
   written.ForgetBefore(std::max(pause_ended_at_, now - longest));
 }
 
@@ -152,6 +155,8 @@ void ConnectionTracker::KeepMarksInBounds() {
 }
 
 void ConnectionTracker::OnInput(uint64_t bytes, bool at_rest, Duration waited) {
+  input_behind_ = true;
+  if (std::exchange(marks_shown_, false)) caller_->ShowMarks(std::nullopt);
   const uint64_t carried = std::min(bytes, carried_bytes_);
   carried_bytes_ -= carried;
   bytes -= carried;
@@ -188,7 +193,7 @@ void ConnectionTracker::OnInput(uint64_t bytes, bool at_rest, Duration waited) {
 
 bool ConnectionTracker::PutsOffRefusal(bool lenient) const {
   return (lenient || !local_) && context_.now - call_began_at_ < kRefusesAfter && !hung_up() && !Pipelines() &&
-         !SharesConnection(client_);
+         !SharesConnection(client_) && !wrote() && !input_behind_ && !socket_inspector_.HasInput(*stream_);
 }
 
 void ConnectionTracker::OnRefused(Knowledge knowledge) {
@@ -205,6 +210,8 @@ std::optional<uint64_t> ConnectionTracker::RepliesRead() const {
   const uint64_t unread = (socket_inspector_.Unread(*stream_) + kShortestReply - 1) / kShortestReply;
   return unread <= written ? std::optional(written - unread) : std::nullopt;
 }
+
+bool ConnectionTracker::HidesUnreadReplies() const { return !local_ && BuffersPipelines(client_); }
 
 void ConnectionTracker::OnHangUp(const Flow& flow) {
   if (hung_up()) return;
@@ -317,6 +324,10 @@ void ConnectionTracker::Tick(const Flow& flow) {
   // A writer's stall may keep its sender's fences, though this call has sent no write.
   if (!wrote() && (flow.answered || !(refusal_ || Knows(Knowledge::kHasWritten) || MayPrecedeRepeat()))) return;
   if (!local_ && wrote()) LookForLostReplies();
+  if (caller_ && flow.answered && Pipelines() && context_.now - moved_at_ >= kShowsMarksAfter &&
+      !std::exchange(marks_shown_, true)) {
+    caller_->ShowMarks(requests_.written().AllMarks(RemoteCallers::kMostMarks));
+  }
   if (local_ && wrote() && SharesConnection(client_) && HasReadAll()) OnReadAll(flow);
   Watch(flow);
   if (!local_ || !wrote() || hung_up() || !flow.answered || !flow.consumed) return;

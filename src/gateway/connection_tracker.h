@@ -65,7 +65,8 @@ class ConnectionTracker {
   // Whether it has yet to finish a call that writes.
   bool in_first_call() const { return first_call_; }
   // A refusal makes a program cancel its other calls, and that may raise fences, and so on for ever. So a refusal waits
-  // until those have ended, unless others share the connection. It is asked for a fence that is `lenient`, or not.
+  // until those have ended, unless others share the connection. The wait may make the client give up, so it must have
+  // no other write that would then be fenced. It is asked for a fence that is `lenient`, or not.
   bool PutsOffRefusal(bool lenient) const;
   bool may_be_gone() const { return hung_up() && peer_ != Peer::kReadsOn; }
   // It has long waited too, so its library may have sent the rest of its input elsewhere, and that must not run.
@@ -94,11 +95,14 @@ class ConnectionTracker {
 
   // At least how many of its replies the client has read.
   std::optional<uint64_t> RepliesRead() const;
+  // Its machine takes replies that its library reads only once it has written the whole call.
+  bool HidesUnreadReplies() const;
 
   // Returns whether that changes the sender.
   bool SetUser(std::string_view user);
   // The connection was `at_rest` before these bytes, which may have `waited` so long for a round.
   void OnInput(uint64_t bytes, bool at_rest, Duration waited);
+  void OnCommand(bool input_behind) { input_behind_ = input_behind; }
   void OnQuit() { stake_ = Stake::kNothing; }
   void OnHangUp(const Flow& flow);
   // Call the first after each step, and the second ten times a second.
@@ -229,6 +233,8 @@ class ConnectionTracker {
   bool stalled_ = false;      // It has waited long enough to give up.
   bool cut_off_ = false;      // Its machine has stopped acknowledging replies, so a hang-up would not arrive either.
   bool deserted_ = false;
+  bool input_behind_ = false;  // Of the command that is being judged.
+  bool marks_shown_ = false;   // In `caller_`, since its last input.
 };
 
 }  // namespace tercet::gateway

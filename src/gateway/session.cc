@@ -232,6 +232,7 @@ size_t Session::Consume(const Bytes& input) {
     if (paused_) break;
     if (parsed.kind == resp::Parsed::Kind::kCommand) {
       const uint64_t taken = orders().taken();
+      dispatcher_.connection_tracker().OnCommand(/*input_behind=*/parsed.size < rest.size());
       paused_ = !Run(rest.substr(0, parsed.size), input);
       if (paused_) break;
       if (parsed.size < rest.size() && orders().taken() == taken + 1 && !dismissed_at_)
@@ -302,6 +303,7 @@ void Session::NoteBacklog() {
   BarredSlots& bars = dispatcher_.bars();
   const uint64_t written = orders().outlet().written_bytes();
   bars.OnBytesRead(written - std::min<uint64_t>(written, kernel.Unread(*stream_)));
+  if (dispatcher_.connection_tracker().HidesUnreadReplies()) return;  // It pauses after each call.
   bars.OnSentAtMost(received_ + kernel.InputOf(*stream_) + BarredSlots::kMostUnsentBytes, context_.runtime.Now());
 }
 

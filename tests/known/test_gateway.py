@@ -76,3 +76,79 @@ for _ in range(2):
         replies = on_another_machine(cluster, launch(), sys.executable, "-c", script, port).communicate()[0].split()
         assert len(replies) == 2 and replies[0] == ":1"
         promised(replies[1] == ":2", "a call that was cancelled raised a fence")
+
+
+def batch_from_afar(folder, script):
+    """Gives the words that the script prints. Its `batch` sends so many INCRs at once, and returns the first reply."""
+    start = """
+import socket, subprocess, sys, time
+
+def connect():
+    client = socket.create_connection(("10.9.9.1", int(sys.argv[1])))
+    client.sendall(b"AUTH meter-password\\r\\n")
+    client.recv(99)
+    return client, client.makefile("rb")
+
+def batch(connection, count=200):
+    connection[0].sendall(b"".join(b"INCR n%d\\r\\n" % number for number in range(count)))
+    return [connection[1].readline() for _ in range(count)][0].decode().split()[0]
+"""
+    with open_to_other_machines(folder) as (cluster, port, launch):
+        program = on_another_machine(cluster, launch(), sys.executable, "-c", start + script, port)
+        return program.communicate()[0].split()
+
+
+@known("QR3", seconds=15)
+def test_one_lost_probe_does_not_quarantine_a_finished_batch(tmp_path):
+    first, second = batch_from_afar(tmp_path, """
+idle = connect()
+print(batch(idle))
+time.sleep(2)
+subprocess.run(["nft", "add table ip wall; add chain ip wall input { type filter hook input priority 0; }; "
+                f"add rule ip wall input tcp dport {idle[0].getsockname()[1]} quota until 60 bytes drop"], check=True)
+print(batch(connect()))
+""")
+    assert first == ":1"
+    promised(second == ":2", "a batch was refused though no connection was lost")
+
+
+@known("QR5", seconds=25)
+def test_a_long_repeat_that_is_lost_too_leaves_its_refused_writes_in_quarantine(tmp_path):
+    """The repeat's later pieces are reads, which keep its call going for longer than the first fence lasts."""
+    first, second, third = batch_from_afar(tmp_path, """
+def lose(connection):
+    connection[0].sendall(b"GET ")
+    time.sleep(0.5)
+    connection[0].shutdown(socket.SHUT_RDWR)
+    time.sleep(0.2)
+
+lost = connect()
+print(batch(lost))
+lose(lost)
+lost = connect()
+print(batch(lost))
+for _ in range(60):
+    lost[0].sendall(b"GET n0\\r\\n" * 200)
+    time.sleep(0.2)
+lose(lost)
+print(batch(connect()))
+""")
+    assert first == ":1"
+    promised(second == third == "-UNCERTAIN", "one INCR counted twice")
+
+
+@known("QR6", seconds=15)
+def test_a_remote_write_does_not_pass_a_refusal_that_its_library_has_yet_to_read(tmp_path):
+    first, second = batch_from_afar(tmp_path, """
+lost = connect()[0]
+lost.sendall(b"INCR {k}\\r\\nGET ")
+time.sleep(0.5)
+lost.shutdown(socket.SHUT_RDWR)
+client, replies = connect()
+for piece in b"CLIENT SETINFO LIB-NAME redis-py", b"INCR {k}", b"INCR {k}last":
+    time.sleep(0.5)
+    client.sendall(piece + b"\\r\\n")
+print(*[replies.readline().decode().split()[0] for _ in range(3)][1:])
+""")
+    assert first == "-UNCERTAIN"
+    promised(second != ":1", "a write passed a refused one")

@@ -101,7 +101,8 @@ def test_a_client_that_reads_its_replies_is_not_fenced(gateway, way, end):
 @WAYS
 def test_a_client_with_no_name_that_reads_its_reply_and_resets_is_not_fenced(gateway, way):
     """As Jedis closes before version 5. One that a busy machine keeps from its reply passes for having left it."""
-    for number in range(20):
+    prompt = 0
+    for number in range(2000):
         client, began = connect(gateway, way), time.monotonic()
         assert client.ask(f"INCR reset-{way}-{number}") == ":1"
         was_prompt = time.monotonic() - began < 0.015
@@ -109,6 +110,10 @@ def test_a_client_with_no_name_that_reads_its_reply_and_resets_is_not_fenced(gat
         client.close()
         was_prompt &= time.monotonic() - began < 0.05
         assert connect(gateway, way).ask(f"INCR reset-{way}-{number}") == ":2" or (way == "port" and not was_prompt)
+        prompt += was_prompt or way == "socket"
+        if prompt == 20:
+            return
+    pytest.fail("the machine was too busy for 20 prompt resets")
 
 
 @WAYS

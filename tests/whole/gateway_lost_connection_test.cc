@@ -78,6 +78,55 @@ TEST_F(GatewayLosesAConnection, CancellationsThatRefusalsCauseDoNotKeepFencesAli
   for (const Instant end = world.Now() + 6s; !served();) ASSERT_LT(world.Now(), end);
 }
 
+// Each request counts its user and a total, in either order, and times out sooner than a late refusal comes.
+TEST_F(GatewayLosesAConnection, TimeoutsThatLateRefusalsCauseDoNotKeepFencesAlive) {
+  sim::Host& remote = world.AddHost("remote");
+  Runtime& runtime = remote.Boot();
+  Reset(runtime, remote, {{"INCR", "total"}}, 300ms);
+  const Instant end = world.Now() + gateway::SenderQuarantine::kLength + 1s;
+  for (int request = 0; world.Now() < end + 2s; ++request) {
+    PlainClient client(cluster, runtime, gateway.address());
+    const std::string user = probe::EncodeCommand({"INCR", "user" + std::to_string(request % 99)});
+    const std::string total = probe::EncodeCommand({"INCR", "total"});
+    client.stream().Write(request % 2 == 0 ? user + total : total + user);
+    const bool served = world.RunUntil([&] { return client.replies_waiting() == 2; }, 150ms) &&
+                        client.Next().starts_with(":") && client.Next().starts_with(":");
+    ASSERT_TRUE(served || world.Now() < end);
+    client.Close();
+    world.RunFor(20ms);
+  }
+  EXPECT_EQ(gateway.counter("gateway.sender_fenced"), 1);
+}
+
+TEST_F(GatewayLosesAConnection, ARemoteIoredisMayLackTheRepliesOfAllThatItsBusyProgramSent) {
+  sim::Host& remote = world.AddHost("remote");
+  Runtime& runtime = remote.Boot();
+  PlainClient busy(cluster, runtime, gateway.address());
+  ASSERT_EQ(busy.Call({"CLIENT", "SETINFO", "LIB-NAME", "ioredis"}), "OK");
+  for (int i = 0; i < 90; ++i, world.RunFor(100ms)) busy.Send({"INCR", "n" + std::to_string(i)});
+  world.ResetConnections(remote, gateway.host());
+  world.RunFor(10ms);
+  EXPECT_THAT(PlainClient(cluster, runtime, gateway.address()).Call({"INCR", "n0"}), StartsWith("-UNCERTAIN"));
+}
+
+TEST_F(GatewayLosesAConnection, NoWriteOfARemoteLibrarysLongPipelinePassesARefusedOne) {
+  sim::Host& remote = world.AddHost("remote");
+  Runtime& runtime = remote.Boot();
+  Reset(runtime, remote, {{"INCR", "{k}"}}, 300ms);
+  PlainClient client(cluster, runtime, gateway.address());
+  ASSERT_EQ(client.Call({"CLIENT", "SETINFO", "LIB-NAME", "redis-py"}), "OK");
+  constexpr int kOthers = 100;
+  constexpr size_t kPiece = 200'003;  // None ends with a command.
+  std::string pipeline = probe::EncodeCommand({"INCR", "{k}"});
+  for (int i = 0; i < kOthers; ++i) pipeline += probe::EncodeCommand({"SET", "other", std::string(100'000, 'v')});
+  pipeline += probe::EncodeCommand({"INCR", "{k}last"});
+  for (size_t at = 0; at < pipeline.size(); at += kPiece, world.RunFor(50ms))
+    client.stream().Write(pipeline.substr(at, kPiece));
+  EXPECT_THAT(client.Next(), StartsWith("-UNCERTAIN"));
+  for (int i = 0; i < kOthers; ++i) ASSERT_EQ(client.Next(), "OK");
+  EXPECT_THAT(client.Next(), StartsWith("-UNCERTAIN"));
+}
+
 TEST_F(GatewayLosesAConnection, CallsThatTimeOutWithNoOutageKeepAFenceForAMinuteAtMost) {
   gateway::SenderQuarantine& fences = *gateway.shared().fences;
   fences.Raise({}, {.slots = {SlotOf("n")}}, gateway.runtime().Now());
@@ -448,6 +497,30 @@ TEST_F(GatewayLosesAConnection, AThreadThatNeverLooksIsAnOverloadAndNoLostConnec
 }
 
 // A thread that has stood still runs no write of a client that has hung up meanwhile.
+// No connection ever answers it.
+class SilentKernel : public gateway::SocketInspector {
+  std::optional<Pulse> PulseOf(uint64_t /*client*/) override { return Pulse{.silence = 1h}; }
+};
+
+TEST(RemoteCallers, AFirstWriteAwaitsOnlyAPipelineThatHadItInTheLastMinute) {
+  const auto incr = [](std::string_view key) { return gateway::Mark::OfWrite(1, key, key, true); };
+  gateway::RemoteCallers callers;
+  SilentKernel kernel;
+  const auto older = callers.Enter(1, 1, Instant());
+  older->summary = UINT64_MAX;
+  older->pipelines = true;
+  const auto awaits = [&](std::string_view key, Duration rest) {
+    const Instant now = Instant() + rest;
+    const auto own = callers.Enter(1, 2, now);
+    return !callers.Call(1, *own, {.slot = 1, .mark = incr(key), .pipelines = true}, kernel, now).empty();
+  };
+  EXPECT_TRUE(awaits("other", 8s));
+  older->ShowMarks(std::vector{incr("same")});
+  EXPECT_FALSE(awaits("other", 8s));
+  EXPECT_TRUE(awaits("same", 8s));
+  EXPECT_FALSE(awaits("same", 61s));
+}
+
 TEST(GatewayStalls, AStutterAsAThreadWakesDoesNotHideHowLongItHadStoodStill) {
   gateway::Stalls stalls(Instant(1s));
   stalls.OnTick(Instant(6s));

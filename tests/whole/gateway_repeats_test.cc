@@ -259,7 +259,7 @@ TEST_F(GatewayRepeats, AClientThatNeverBacksOffIsRefusedForTenSeconds) {
 }
 
 TEST_F(GatewayRepeats, ReloadsDoNotMakeAWriteYounger) {
-  NameLibrary("ioredis");
+  NameLibrary("Lettuce");
   ASSERT_EQ(app.Call({"INCR", healthy}), ":1");
   for (int second = 0; second < 8; ++second) {
     gateway.Restart();
@@ -328,7 +328,7 @@ TEST_F(GatewayRepeats, TheSlotsAreFencedOfWritesThatAreTooManyToKeep) {
 TEST_F(GatewayRepeats, AClientThatHangsUpAtOnceIsFencedOnlyInTheFirstCallOfAConnection) {
   ASSERT_EQ(other.Call({"INCR", healthy}), ":1");
   Send(app, {{"INCR", healthy}, {"GET", held}});
-  world.RunFor(30ms);
+  world.RunFor(60ms);
   app.Close();
   world.RunFor(1ms);
   PlainClient again(cluster, gateway);

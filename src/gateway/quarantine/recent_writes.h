@@ -3,6 +3,7 @@
 #include <bitset>
 #include <deque>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/callback.h"
@@ -62,6 +63,12 @@ class RecentWrites {
 
   // An unanswered order counts if `counts` says so. Answered marks before `from` are left out.
   LostWrites Lost(Function<bool(uint64_t order)> counts, uint64_t from = 0) const;
+
+  // None if some are unanswered, or have become slots, or there are more than `most`.
+  std::optional<std::vector<Mark>> AllMarks(size_t most) const {
+    if (coarse_ || !pending_.empty() || answered_.size() > most) return std::nullopt;
+    return std::vector<Mark>(answered_.begin(), answered_.end());
+  }
 
   void Export(Trail& trail) const;
   void Import(const Trail& trail);

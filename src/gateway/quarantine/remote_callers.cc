@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "gateway/quarantine/sender_quarantine.h"
+
 namespace tercet::gateway {
 namespace {
 
@@ -13,19 +15,31 @@ constexpr size_t kMostCalled = 128;
 using Caller = RemoteCallers::Caller;
 
 bool MayBeRepeat(const RemoteCallers::Write& write, const Caller& older) {
-  return write.mark && (older.summary & write.mark.summary()) == write.mark.summary();
+  return write.mark && older.MayHave(write.mark);
 }
 
 // Even though all its replies have arrived.
-bool MayBeSequel(const RemoteCallers::Write& write, const Caller& older) {
+bool MayBeSequel(const RemoteCallers::Write& write, const Caller& older, Instant now) {
   const Slot multi = older.multi_slot;
+  const Instant active_at = older.active_at;
+  const bool between_pieces = write.pipelines && older.pipelines && active_at > now - SenderQuarantine::kLongestCall;
   return (write.unwatched && older.watched_slot == write.slot) ||
          (write.mark && (multi == write.slot || multi == kSlotCount)) ||
-         (MayBeRepeat(write, older) &&
-          (older.active_at.load() == Instant::max() || (write.pipelines && older.pipelines)));
+         ((active_at == Instant::max() || between_pieces) && MayBeRepeat(write, older));
 }
 
 }  // namespace
+
+void Caller::ShowMarks(std::optional<std::vector<Mark>> all) {
+  const std::lock_guard lock(mutex);
+  marks = std::move(all);
+}
+
+bool Caller::MayHave(Mark mark) const {
+  if ((summary & mark.summary()) != mark.summary()) return false;
+  const std::lock_guard lock(mutex);
+  return !marks || std::ranges::find(*marks, mark.identity(), &Mark::identity) != marks->end();
+}
 
 std::shared_ptr<Caller> RemoteCallers::Enter(uint64_t host, uint64_t client, Instant opened_at) {
   const auto caller = std::make_shared<Caller>();
@@ -47,7 +61,8 @@ std::vector<RemoteCallers::Awaited> RemoteCallers::Call(uint64_t host, const Cal
       const Caller& older = *next->second;
       const Instant input_at = older.input_at;
       if (older.opened_at >= own.opened_at || older.user != own.user || older.fenced) continue;
-      if (!MayBeSequel(write, older) && !(MayBeRepeat(write, older) && older.active_at.load() > now - kDoubtedAfter))
+      if (!MayBeSequel(write, older, now) &&
+          !(older.active_at.load() > now - kDoubtedAfter && MayBeRepeat(write, older)))
         continue;
       suspects.emplace(input_at, next->second);
       if (suspects.size() > kMostCalled) suspects.erase(std::prev(suspects.end()));
@@ -57,7 +72,7 @@ std::vector<RemoteCallers::Awaited> RemoteCallers::Call(uint64_t host, const Cal
   for (const auto& [input_at, older] : suspects) {
     const std::optional<SocketInspector::Pulse> pulse = kernel.PulseOf(older->client);
     if (!pulse || pulse->window_is_shut || pulse->silence < now - own.opened_at) continue;
-    if (!pulse->unacknowledged && !MayBeSequel(write, *older)) continue;
+    if (!pulse->unacknowledged && !MayBeSequel(write, *older, now)) continue;
     kernel.Probe(older->client, true);
     if (older->packets.exchange(pulse->packets) != pulse->packets || older->missed_since.load() == Instant::max())
       older->missed_since = now;

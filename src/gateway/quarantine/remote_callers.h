@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <vector>
 
 #include "base/units.h"
@@ -22,9 +23,14 @@ class RemoteCallers {
   // A probe leaves once its connection has been silent for a second.
   static constexpr Duration kLongestSilence = 1500ms;
   static constexpr Slot kNone = kSlotCount + 1;
+  static constexpr size_t kMostMarks = 4096;
 
   // What a connection's thread shows of it.
   struct Caller {
+    // A few hundred writes fill the summary, so one that rests shows all of its marks.
+    void ShowMarks(std::optional<std::vector<Mark>> all);
+    bool MayHave(Mark mark) const;
+
     uint64_t client = 0;
     Instant opened_at;
     std::atomic<uint64_t> user = 0;
@@ -38,6 +44,8 @@ class RemoteCallers {
     std::atomic<Instant> missed_since = Instant::max();
     std::atomic<uint64_t> packets = 0;
     std::atomic<bool> fenced = false;  // For the present silence.
+    mutable std::mutex mutex;
+    std::optional<std::vector<Mark>> marks;  // Under the mutex.
   };
   struct Write {
     Slot slot = 0;
