@@ -51,3 +51,5 @@ Models that had written none of these changes read them.
 | `QuietKeys.AWriteEndsExactlyTheKeysThatItNames` keeps its keys under one tag. | As strict. A real range never leaves a tag. |
 | `test_the_manuals_examples_work_as_written` restores before the switch. | As strict. The read that it no longer makes is asserted as a refusal elsewhere. |
 | The quarantine's tests, for [exact repeats](exact-repeats.md). | Most are as strict under the new rule. Four were weaker: the chain of cancellations, the prompt hang-up, the nameless reset, and the checker's excuses, which can't catch a return to fences by key. |
+
+The hang-up, the nameless reset and the chain have been mended since.

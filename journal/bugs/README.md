@@ -10,7 +10,6 @@ Each page says what was tried, or that nothing was. The [README](../../docs/know
 
 | Id | Page |
 |---|---|
-| BL1 | [A backlog kept its own bars up](BL1-a-backlog-kept-its-own-bars-up.md) |
 | O52 | [A backup whose link is too thin for its files never sheds them](O52-a-thin-backup-keeps-its-files.md) |
 | R32, R47 | [A start in debt, and failures that were never explained](R32-R47-a-slow-start-and-failures-never-explained.md) |
 | R35, R38, R40 | [What the controller can't do, or can't see](R35-R38-R40-what-the-controller-cannot-do.md) |
@@ -57,10 +56,8 @@ Each page says what was tried, or that nothing was. The [README](../../docs/know
 | ARC8 | [Bases crowd the log off the link](ARC8-bases-crowd-the-log-off-the-link.md) |
 | TOOL3 | [A busy stream starves a filtered one](TOOL3-a-busy-stream-starves-a-filtered-one.md) |
 | TOOL6 | [The feed shows gaps where the archive has no hole](TOOL6-the-feed-shows-gaps-where-the-archive-has-no-hole.md) |
-| TB1 | [A repeated import misses its checkpoint](TB1-a-repeated-import-misses-its-checkpoint.md) |
-| TB2 | [A sliding expiry hinders a rollback](TB2-a-sliding-expiry-hinders-a-rollback.md) |
-| TB3 | [A failed deletion hinders a rollback](TB3-a-failed-deletion-hinders-a-rollback.md) |
-| TB4 | [Slow readers of a large value stop the feed](TB4-slow-readers-of-a-large-value-stop-the-feed.md) |
+| QR5 | [A second loss forgets the first](QR5-a-second-loss-forgets-the-first.md) |
+| STV1 | [A starved cluster serves less than with 0.6.0](STV1-a-starved-cluster-serves-less-than-before.md) |
 
 ## Fixed in part
 
@@ -93,8 +90,6 @@ The case that first showed each of these no longer does, or only a part of it. I
 | R74 | [`tercet check` missed two planted faults](R74-the-check-missed-two-planted-faults.md) |
 | R84 | [Five older tests had never been seen to fail](R84-tests-never-seen-to-fail.md) |
 | SC1, SC2 | [A gateway that has lost its folder can miss a crash, or see one that does not concern it](SC1-SC2-what-a-lost-folder-still-costs.md) |
-| SB1 | [A standby shows a large second before its time](SB1-a-standby-shows-a-large-second-before-its-time.md) |
-| UK1 | [A power cut broke the archive's chains](UK1-a-power-cut-broke-the-archives-chains.md) |
 | U2 | [A failover takes a write node's debt past its limit](U2-a-failover-passes-the-debt-limit.md) |
 | U3 | [With thousands of shards, a merge node passed the formula for memory](U3-many-shards-pass-the-memory-formula.md) |
 | W22 | [A later write passes one that got `-OVERLOADED`](W22-a-write-passes-an-overloaded-one.md) |
@@ -126,6 +121,13 @@ The case that first showed each of these no longer does, or only a part of it. I
 | ST2 to ST7 | [What the fixes of time left, and what they cost](ST2-ST7-what-the-fixes-of-time-left.md) |
 | TF1 | [The feed could miss changes in silence](TF1-silent-misses-of-the-feed.md) |
 | ZA4 | [A step back that begins no era can mix a second, or end the archive's seconds](ZA4-steps-that-begin-no-era.md) |
+| KB11 | [Work grew with the square of a shard's files, and all manifests took one turn](KB11-work-grew-with-the-square-of-a-shards-files.md) |
+| KB2 | [A second run of a killed import overwrites later writes](KB2-a-killed-import-is-run-again.md) |
+| KB41 | [A swamped node got its shards back before it was named](KB41-a-swamped-node-got-its-shards-back-unnamed.md) |
+| OT1 | [A rollback brings back a key that a client has since expired](OT1-a-rollback-revives-a-key-that-was-expired.md) |
+| QR3 | [A probe quarantines a finished batch](QR3-a-probe-quarantines-a-finished-batch.md) |
+| QR6 | [A long remote pipeline passed its refusal](QR6-a-long-remote-pipeline-passed-its-refusal.md) |
+| V13 | [Clocks that no daemon had synced expired keys early](V13-unsynced-clocks-were-believed.md) |
 
 ## With no page of their own
 
@@ -686,3 +688,80 @@ Many of these pages end with a narrower case that is left.
 | ZC1 | [A direct client's write passed one that was refused for the time](ZC1-a-direct-write-passed-one-refused-for-the-time.md) |
 | OU1 | [A gateway's container restarted with a new folder, and repeated writes ran twice](OU1-a-new-folder-hid-a-crash.md) |
 | HS1 | [A hot shard can make its owner pass for slow](HS1-a-hot-owner-passes-for-slow.md) |
+| ARC1 | [A backlog counted as a stall, so the archive never caught up](ARC1-a-backlog-counted-as-a-stall.md) |
+| ARC2 | [A switch was called off before the archive knew](ARC2-a-switch-was-called-off-before-the-archive-knew.md) |
+| ARC3 | [Another archive at the same path renewed a lease](ARC3-another-archive-renewed-a-lease.md) |
+| ARC5 | [A replaced site passed for the present](ARC5-a-replaced-site-passed-for-the-present.md) |
+| ARC6 | [A second of a standby's archive lacked keys that it served](ARC6-a-standbys-archive-dropped-keys.md) |
+| BL1 | [A backlog kept its own bars up](BL1-a-backlog-kept-its-own-bars-up.md) |
+| CN1 | [A revoked login made redis-py repeat a pipeline](CN1-a-revoked-login-made-redis-py-repeat.md) |
+| CN3 | [The feed closes readers that are reading](CN3-the-feed-closes-readers-that-read.md) |
+| CN5 | [A count of a million fresh keys of one tag ran out of time](CN5-a-count-of-fresh-keys-ran-out-of-time.md) |
+| CN6 | [The feed showed a value that its key never had](CN6-the-feed-showed-a-value-that-never-was.md) |
+| CN7 | [A denied MULTI lets its writes run one by one](CN7-a-denied-multi-lets-its-writes-run-one-by-one.md) |
+| CR1 | [Pipelined `EXPIRE`s kept whole values that no budget counted](CR1-pipelined-expires-kept-whole-values.md) |
+| DM1 | [A demotion gave up while no controller led](DM1-a-demotion-gave-up-while-no-controller-led.md) |
+| DP1 | [A late loop passed for a hung disk](DP1-a-late-loop-passed-for-a-hung-disk.md) |
+| GATE1 | [A plain SET passes for a versioned one](GATE1-a-plain-set-passes-for-versioned.md) |
+| GATE11 | [A reset that only the client got let repeats run](GATE11-a-reset-that-only-the-client-got.md) |
+| GATE12 | [A repeated versioned write undid the `SET` behind it](GATE12-a-repeated-versioned-write-undid-a-reset.md) |
+| GATE14 | [A stop or reloads forgot a pipeline's writes](GATE14-a-stop-forgot-a-pipelines-writes.md) |
+| GATE15 | [A long pipeline's first writes ran twice](GATE15-a-long-pipeline-outlived-its-keys.md) |
+| GATE2 | [After one pause of 0.6 s, a long pipeline got `-CLUSTERDOWN` from every move](GATE2-short-pauses-added-up-to-the-deadline.md) |
+| GATE4 | [A refused `MULTI` swallowed later commands](GATE4-a-refused-multi-swallowed-later-commands.md) |
+| GATE5 | [A stop let the end of a transaction run alone](GATE5-a-stop-tore-a-transaction.md) |
+| GATE6 | [A load that closed its sending side got other writes refused](GATE6-a-half-closed-load-refused-the-others.md) |
+| GATE7 | [A reset by the network could raise no quarantine](GATE7-a-third-reset-raised-no-quarantine.md) |
+| GATE9 | [A killed worker got other keys refused](GATE9-a-killed-worker-refused-other-keys.md) |
+| KB1 | [A rollback brings back a key that tercet delete has covered](KB1-a-rollback-revives-an-erased-key.md) |
+| KB21 | [A reload made writes younger](KB21-a-reload-made-writes-younger.md) |
+| KB4 | [A standby tore a huge transaction](KB4-a-standby-tore-a-huge-transaction.md) |
+| KB6 | [A rollback leaves a cleared version cleared](KB6-a-rollback-leaves-a-version-cleared.md) |
+| KB7 | [A stutter hid a longer stall](KB7-a-stutter-hid-a-longer-stall.md) |
+| LIM1 | [Pipelined reads of one large value stopped every write node in turn](LIM1-reads-of-one-large-value-felled-every-write-node.md) |
+| LIM4 | [Cold conditional writes beside many small records stopped every write node in turn](LIM4-lookups-beside-small-records-felled-every-write-node.md) |
+| LIM5 | [When a busy tag's owner died, the search for receipts stopped every other write node](LIM5-the-search-for-receipts-felled-the-heirs.md) |
+| LIM6 | [A surge was taken for a lost connection](LIM6-a-surge-was-taken-for-a-lost-connection.md) |
+| LIM7 | [Short scans of a tag with over 512 fresh keys stopped every write node in turn](LIM7-short-scans-of-a-large-tag-felled-every-write-node.md) |
+| LOG1 | [A scan showed a key as absent seconds after its relative expiry began to run](LOG1-a-scan-passed-a-late-relative-expiry.md) |
+| LOG2 | [A range deletion that had waited replied 0 and deleted nothing](LOG2-a-range-deletion-that-waited-deleted-nothing.md) |
+| LOG3 | [While its owner's time was unknown, a past deadline did not delete its key](LOG3-a-past-deadline-was-stored-while-the-time-was-unknown.md) |
+| OT2 | [A rollback trusts the log from when the cluster was a standby](OT2-a-rollback-trusts-a-standbys-log.md) |
+| OT3 | [`remove` took the last backup of a cluster with an archive](OT3-remove-took-the-archives-last-backup.md) |
+| OT4 | [A row of CSV that has expired deletes the live key](OT4-an-expired-csv-row-deletes-a-key.md) |
+| OT5 | [A copy from images keeps the original's lease](OT5-a-copy-from-images-keeps-the-originals-lease.md) |
+| OT6 | [A second standby follows a replaced site, and looks current](OT6-a-second-standby-follows-a-replaced-site-and-looks-current.md) |
+| OT7 | [At a standby, TTL goes by the clock](OT7-at-a-standby-ttl-goes-by-the-clock.md) |
+| OUT1 | [A node that returned with an old users file took shards and let a removed user in](OUT1-a-node-with-old-users-took-shards.md) |
+| OUT2 | [A refused demotion closed most shards](OUT2-a-refused-demotion-closed-most-shards.md) |
+| OUT4 | [The feed has no probes, and a removed user reads on](OUT4-the-feed-has-no-probes.md) |
+| OUT5 | [A disk that was mounted under a running node had its log deleted](OUT5-a-late-mount-destroyed-the-real-logs.md) |
+| OUT6 | [A leader that could not write to etcd kept the lead](OUT6-a-leader-that-could-not-write-kept-the-lead.md) |
+| QR1 | [A busy ioredis program counted twice](QR1-a-busy-ioredis-program-counted-twice.md) |
+| QR2 | [A first write waited for an idle connection](QR2-a-first-write-waited-for-an-idle-connection.md) |
+| QR4 | [Late refusals renewed the quarantine](QR4-late-refusals-renewed-the-quarantine.md) |
+| REC4 | [Two reloads, or a revocation, widened a quarantine to all users](REC4-reloads-widened-a-quarantine-to-all-users.md) |
+| SB1 | [A standby shows a large second before its time](SB1-a-standby-shows-a-large-second-before-its-time.md) |
+| SN1 | [A confirmation of the time was never saved](SN1-a-confirmation-was-never-saved.md) |
+| TA1 | [Files that nothing compares outvoted the serving nodes](TA1-files-that-nothing-compares-outvoted-the-serving-nodes.md) |
+| TA2 | [A held node stayed held under a leader of an earlier release](TA2-a-held-node-stayed-held-under-an-old-leader.md) |
+| TA3 | [A leader that could not load the state kept the lead](TA3-a-leader-that-could-not-load-kept-the-lead.md) |
+| TA4 | [A node that returned to a new leader was trusted](TA4-a-node-that-returned-to-a-new-leader-was-trusted.md) |
+| TA5 | [The first serving node to report vetted itself](TA5-the-first-node-to-report-vetted-itself.md) |
+| TA6 | [A slow etcd deposed the only leader that it could have](TA6-a-slow-etcd-deposed-the-leader.md) |
+| TB1 | [A repeated import misses its checkpoint](TB1-a-repeated-import-misses-its-checkpoint.md) |
+| TB2 | [A sliding expiry hinders a rollback](TB2-a-sliding-expiry-hinders-a-rollback.md) |
+| TB3 | [A failed deletion hinders a rollback](TB3-a-failed-deletion-hinders-a-rollback.md) |
+| TB4 | [Slow readers of a large value stop the feed](TB4-slow-readers-of-a-large-value-stop-the-feed.md) |
+| TOOL1 | [An import makes Redis evict keys, and reports success](TOOL1-an-import-makes-redis-evict.md) |
+| TOOL2 | [A rollback leaves a key lost that expires under it](TOOL2-a-rollback-misses-a-key-that-expires.md) |
+| TOOL4 | [Later range deletions make a rollback fall behind for good](TOOL4-range-deletions-stall-a-rollback.md) |
+| TOOL5 | [A rollback whose user lacks +multi writes with no guard](TOOL5-a-rollback-writes-with-no-guard.md) |
+| TOOL7 | [After an unclosed quote, an import does not say how to go on](TOOL7-an-import-does-not-say-how-to-go-on.md) |
+| TREE10 | [A merge node that was paused and replaced installed its old output](TREE10-a-replaced-merge-node-installed-its-old-output.md) |
+| UK1 | [A power cut broke the archive's chains](UK1-a-power-cut-broke-the-archives-chains.md) |
+| VT1 | [With half of the nodes away, a stale mark let an outdated node in](VT1-half-of-the-nodes-away-left-a-stale-mark.md) |
+| VT2 | [A new leader released a held node for half a second](VT2-a-new-leader-released-a-held-node.md) |
+| WIDE4 | [A zone's return deposed etcd's leader](WIDE4-a-returning-zone-deposed-etcds-leader.md) |
+| WIDE5 | [Slow owners prolonged a quarantine](WIDE5-slow-owners-prolonged-a-quarantine.md) |
+| WIDE8 | [A returning zone's stale suspicions got live nodes found down](WIDE8-a-returning-zone-accused-live-nodes.md) |

@@ -72,6 +72,9 @@ writes.
 | [OUT11: systemd makes a gateway's folder look new](../bugs/OUT11-systemd-makes-a-gateways-folder-look-new.md) | open |
 | [OV1. The door refuses bulk loads, and backlogs that a gateway should wait out](../bugs/OV1-the-door-refuses-bulk-loads-and-short-backlogs.md) | fixed in part |
 | [PR1 to PR5. The sender's fence refused innocent writes, and let one pass a refusal](../bugs/PR1-PR5-the-fence-refused-innocent-writes.md) | fixed in part |
+| [QR3. A probe quarantines a finished batch](../bugs/QR3-a-probe-quarantines-a-finished-batch.md) | fixed in part |
+| [QR5. A second loss forgets the first](../bugs/QR5-a-second-loss-forgets-the-first.md) | open |
+| [QR6. A long remote pipeline passed its refusal](../bugs/QR6-a-long-remote-pipeline-passed-its-refusal.md) | fixed in part |
 | [R61. "Stock clients work unchanged" had more exceptions](../bugs/R61-more-exceptions-among-stock-clients.md) | fixed in part |
 | [RL2. A connection that opened late ran a transaction without its watch](../bugs/RL2-a-late-connection-forgot-its-lost-watch.md) | fixed in part |
 | [SC1, SC2. A gateway that has lost its folder can miss a crash, or see one that does not concern it](../bugs/SC1-SC2-what-a-lost-folder-still-costs.md) | fixed in part |
@@ -164,6 +167,9 @@ writes.
 | [PC2. A read could pass a large write that was in doubt](../bugs/PC2-a-read-could-pass-a-large-write-in-doubt.md) |
 | [PL1. After a crash, another write hid a lost watch](../bugs/PL1-after-a-crash-another-write-hid-a-lost-watch.md) |
 | [PL4. A killed client's held writes ran](../bugs/PL4-a-killed-clients-held-writes-ran.md) |
+| [QR1. A busy ioredis program counted twice](../bugs/QR1-a-busy-ioredis-program-counted-twice.md) |
+| [QR2. A first write waited for an idle connection](../bugs/QR2-a-first-write-waited-for-an-idle-connection.md) |
+| [QR4. Late refusals renewed the quarantine](../bugs/QR4-late-refusals-renewed-the-quarantine.md) |
 | [A write that came before the node's first map entered the wrong shard](../bugs/RB3-a-write-entered-the-wrong-shard.md) |
 | [RC1. A write with no receipt ran after a later one](../bugs/RC1-a-write-with-no-receipt-ran-after-a-later-one.md) |
 | [REC4. Two reloads, or a revocation, widened a quarantine to all users](../bugs/REC4-reloads-widened-a-quarantine-to-all-users.md) |

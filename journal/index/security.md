@@ -68,5 +68,7 @@ These are the [journal](../README.md)'s pages on users, secrets, TLS and erasing
 | [UC10. A failed move to `--wal-dir` kept values that a purge should erase](../bugs/UC10-a-failed-move-left-copies-of-the-log.md) |
 | [US3. Rights were wrong at a few edges](../bugs/US3-rights-at-the-edges.md) |
 | [V17. Strangers could add lines to status](../bugs/V17-strangers-added-gateways-to-status.md) |
+| [VT1: With half of the nodes away, a stale mark let an outdated node in](../bugs/VT1-half-of-the-nodes-away-left-a-stale-mark.md) |
+| [VT2: A new leader released a held node for half a second](../bugs/VT2-a-new-leader-released-a-held-node.md) |
 | [XO4: A command with no admin key labelled a place](../bugs/XO4-a-refused-command-labelled-a-place.md) |
 | [A purge crawled on a full disk](../bugs/purge-crawled-on-a-full-disk.md) |

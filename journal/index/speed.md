@@ -46,6 +46,7 @@ These are the [journal](../README.md)'s pages on the cost of requests, overload,
 | [What is left in the cost and the tail of a write](../write-costs.md) | decision | current |
 | [The floor under a write's p99, and what a record costs](../write-latency-floor.md) | decision | current |
 | [The write path: batching, and what the profiles showed](../write-path.md) | decision | current |
+| [What the fixes of 0.7.0 cost](../cost-of-the-fixes-of-0.7.0.md) | figures | current |
 | [What the fixes of 0.3.0 cost](../cost-of-the-fixes.md) | figures | of its time |
 | [Benchmarks](../details/benchmarks.md) | figures | as of 016d6a7b |
 | [Pauses in failover and resizing](../details/failover.md) | figures | as of 016d6a7b |
@@ -70,6 +71,7 @@ These are the [journal](../README.md)'s pages on the cost of requests, overload,
 |---|---|
 | [LIM2: A surge of reads of stored values collapses](../bugs/LIM2-a-surge-of-reads-of-stored-values-collapses.md) | open |
 | [R32, R47. A start in debt, and failures that were never explained](../bugs/R32-R47-a-slow-start-and-failures-never-explained.md) | open |
+| [STV1: A starved cluster serves less than with 0.6.0](../bugs/STV1-a-starved-cluster-serves-less-than-before.md) | open |
 | [U2. A failover takes a write node's debt past its limit](../bugs/U2-a-failover-passes-the-debt-limit.md) | fixed in part |
 | [U3. With thousands of shards, a merge node passed the formula for memory](../bugs/U3-many-shards-pass-the-memory-formula.md) | fixed in part |
 | [XC1. Quick hand-offs outran a backup](../bugs/XC1-quick-hand-offs-outran-a-backup.md) | open |

@@ -242,7 +242,7 @@ class DataFolder final : public LockedFolder {
 
   Result<DiskSpace> Space() override {
     struct statvfs status {};
-    if (statvfs(root_.c_str(), &status) != 0) return SystemFailure("can't get the free space of", name_);
+    if (fstatvfs(locked_.fd(), &status) != 0) return SystemFailure("can't get the free space of", name_);
     return DiskSpace{status.f_blocks * status.f_frsize, status.f_bavail * status.f_frsize};
   }
 

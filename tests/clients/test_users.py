@@ -190,6 +190,20 @@ KEYLESS = ["ACL WHOAMI", "ACL USERS", "ACL CAT nothing", "ACL GETUSER nobody", "
            "CLIENT ID", "CLIENT GETNAME", "CONFIG GET save", "COMMAND COUNT", "INFO", "TIME", "ROLE", "SELECT 0"]
 
 
+def spoil_denied(script, replies):
+    """Valkey runs the commands behind a denied MULTI one by one. This gives the replies of a store that runs none."""
+    denial = None
+    for (name, *_), reply in zip(script, replies):
+        if denial and name in ("EXEC", "DISCARD"):
+            yield b"-EXECABORT Transaction discarded because of: " + denial[1:] if name == "EXEC" else b"+OK\r\n"
+            denial = None
+        elif not denial and name == "MULTI" and reply.startswith(b"-NOPERM"):
+            denial = reply
+            yield b"+OK\r\n"
+        else:
+            yield denial or reply
+
+
 @pytest.mark.parametrize("protocol", [2, 3])
 def test_rights_are_those_of_valkey(tmp_path, valkey, protocol):  # noqa: F811
     def commands():
@@ -210,6 +224,6 @@ def test_rights_are_those_of_valkey(tmp_path, valkey, protocol):  # noqa: F811
         assert set(run(theirs, [["ACL", "SETUSER", *user] for user in users])) == {b"+OK\r\n"}
         for name, *rules in users[1:]:
             script = [["HELLO", protocol, "AUTH", name, "p"], *commands()]
-            for command, got, wanted in zip(script, run(ours, script), run(theirs, script)):
+            for command, got, wanted in zip(script, run(ours, script), spoil_denied(script, run(theirs, script))):
                 if command[0] == "ACL" or b"-" in (got[:1], wanted[:1]):
                     assert got == wanted, (rules, command)

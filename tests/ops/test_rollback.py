@@ -203,7 +203,7 @@ def test_it_undoes_the_period_and_no_later_write() -> None:
         command = ["rollback", "--from=history", f"--to={to}", f"--until={next_second()}", "--match=base:*",
                    "--match=l?[f-h]:*"]
         play(2, "base", "log")
-        time.sleep(soon / 1000 + 1 - time.time())
+        time.sleep(max(0, soon / 1000 + 1 - time.time()))
 
         back, left = ([f"{home}:{name}" for name, case in CASES.items() if case[3] == verdict
                        for home in ("base", "log")] for verdict in ("back", "left"))

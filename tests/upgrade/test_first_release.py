@@ -12,6 +12,7 @@ import redis
 from redis.cluster import RedisCluster
 
 from support.cluster import TERCET
+from upgrade.rolling import VERSION_OF
 from upgrade.stored import AT_STORED_PORT, RELEASES, contents, unpack
 
 pytestmark = AT_STORED_PORT
@@ -23,7 +24,7 @@ def test_opens_with_every_key_right(tmp_path, release, name):
     with unpack(release, name, tmp_path) as cluster:
         expected = json.loads((cluster.dir / "expected.json").read_text())
         live = {key: stored["value"] for key, stored in expected.items() if "value" in stored}
-        assert cluster.wait_healthy()["version"] == 4
+        assert cluster.wait_healthy()["version"] == VERSION_OF.get(release, 4)
         for node in cluster.nodes("write") + cluster.nodes("backup"):
             with redis.Redis(node["host"], node["port"], decode_responses=True, single_connection_client=True) as one:
                 one.execute_command("READONLY")

@@ -1,7 +1,7 @@
 """A controller of 0.5.0 gathers an owner's standbys into two, so they are spread only once none can lead again."""
 
 from support.cluster import TERCET, Cluster, wait_until
-from upgrade.rolling import program_of, restart, upgrade
+from upgrade.rolling import NEWEST_VERSION, program_of, restart, upgrade
 
 
 def test_standbys_are_spread_only_by_tercet_upgrade(tmp_path):
@@ -20,7 +20,7 @@ def test_standbys_are_spread_only_by_tercet_upgrade(tmp_path):
         cluster.run("local", "up")
         cluster.wait_settled()
         before = moves()
-        upgrade(cluster, 5)
+        upgrade(cluster, NEWEST_VERSION)
         wait_until(lambda: moves() >= before + 10, what="the standbys to spread")
         cluster.run("status", "--wait")
     finally:
