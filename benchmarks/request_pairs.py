@@ -36,12 +36,13 @@ def main() -> None:
         for pair in itertools.combinations_with_replacement(tag.kinds, 2):
             if not re.search(options.only, " ".join(pair)):
                 continue
-            line, before = {"pair": " ".join(pair), "errors": 0}, cluster.metrics("write-1").get(LONG_TURNS, 0)
+            line: dict[str, float] = {"errors": 0}
+            before = cluster.metrics("write-1").get(LONG_TURNS, 0)
             for name, rounds in ("shallow_us", 10), ("deep_us", 1):
                 cost = tag.cost(dict.fromkeys(pair, options.connections), options.depth // rounds, rounds)
                 line |= {name: round(cost * 1e6, 1), "errors": line["errors"] + len(tag.errors)}
             line["long_turns_ms"] = cluster.metrics("write-1").get(LONG_TURNS, 0) - before
-            print(json.dumps(line), flush=True)
+            print(json.dumps({"pair": " ".join(pair), **line}), flush=True)
         print(json.dumps({"longest_turns_ms": cluster.longest_turns()}))
 
 
