@@ -765,3 +765,5 @@ Many of these pages end with a narrower case that is left.
 | WIDE4 | [A zone's return deposed etcd's leader](WIDE4-a-returning-zone-deposed-etcds-leader.md) |
 | WIDE5 | [Slow owners prolonged a quarantine](WIDE5-slow-owners-prolonged-a-quarantine.md) |
 | WIDE8 | [A returning zone's stale suspicions got live nodes found down](WIDE8-a-returning-zone-accused-live-nodes.md) |
+| TE1 | [Nobody stood in for a backup on a thin link](TE1-nobody-stood-in-for-a-thin-link.md) |
+| TE2 | [One dead write node stopped the archive for five minutes after a long outage](TE2-a-dead-node-stopped-the-archive.md) |

@@ -109,6 +109,8 @@ These are the [journal](../README.md)'s pages on snapshots, restores and second 
 | [SV4. While a shard lagged, the base of an abandoned chain let the last readable second expire](../bugs/SV4-a-rival-base-let-the-last-second-expire.md) |
 | [SW9: a lagging shard left the archive with no second to read](../bugs/SW9-a-lagging-shard-left-no-second-to-read.md) |
 | [TB4: Slow readers of a large value stop the feed](../bugs/TB4-slow-readers-of-a-large-value-stop-the-feed.md) |
+| [TE1: Nobody stood in for a backup on a thin link](../bugs/TE1-nobody-stood-in-for-a-thin-link.md) |
+| [TE2: One dead write node stopped the archive for five minutes after a long outage](../bugs/TE2-a-dead-node-stopped-the-archive.md) |
 | [TF2: Two histories in two chains went unnoticed](../bugs/TF2-two-histories-in-two-chains.md) |
 | [TF3: Two clusters gave their bases one name](../bugs/TF3-two-clusters-gave-their-bases-one-name.md) |
 | [TO1: A backup that woke late set the archive's end back](../bugs/TO1-a-woken-backup-set-the-archive-back.md) |
