@@ -128,6 +128,7 @@ The case that first showed each of these no longer does, or only a part of it. I
 | QR3 | [A probe quarantines a finished batch](QR3-a-probe-quarantines-a-finished-batch.md) |
 | QR6 | [A long remote pipeline passed its refusal](QR6-a-long-remote-pipeline-passed-its-refusal.md) |
 | V13 | [Clocks that no daemon had synced expired keys early](V13-unsynced-clocks-were-believed.md) |
+| TE2 | [One dead write node stopped the archive for five minutes after a long outage](TE2-a-dead-node-stopped-the-archive.md) |
 
 ## With no page of their own
 
@@ -766,4 +767,3 @@ Many of these pages end with a narrower case that is left.
 | WIDE5 | [Slow owners prolonged a quarantine](WIDE5-slow-owners-prolonged-a-quarantine.md) |
 | WIDE8 | [A returning zone's stale suspicions got live nodes found down](WIDE8-a-returning-zone-accused-live-nodes.md) |
 | TE1 | [Nobody stood in for a backup on a thin link](TE1-nobody-stood-in-for-a-thin-link.md) |
-| TE2 | [One dead write node stopped the archive for five minutes after a long outage](TE2-a-dead-node-stopped-the-archive.md) |

@@ -1,6 +1,6 @@
 # TE2: One dead write node stopped the archive for five minutes after a long outage
 
-Area: archive. Kind: bug. State: fixed.
+Area: archive. Kind: bug. State: fixed in part.
 
 **Found by** a tester (a model), on real processes. The fix of REC5 made it, and no release has it.
 

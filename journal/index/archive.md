@@ -41,6 +41,7 @@ These are the [journal](../README.md)'s pages on snapshots, restores and second 
 | [ARC8: Bases crowd the log off the link](../bugs/ARC8-bases-crowd-the-log-off-the-link.md) | open |
 | [FA1: Two standbys of one source both opened](../bugs/FA1-two-standbys-both-opened.md) | fixed in part |
 | [K37: A restore can't go on once its second has expired](../bugs/K37-a-restore-outlasted-its-second.md) | open |
+| [TE2: One dead write node stopped the archive for five minutes after a long outage](../bugs/TE2-a-dead-node-stopped-the-archive.md) | fixed in part |
 | [TF1: The feed could miss changes in silence](../bugs/TF1-silent-misses-of-the-feed.md) | fixed in part |
 | [ZA4: A step back that begins no era can mix a second, or end the archive's seconds](../bugs/ZA4-steps-that-begin-no-era.md) | fixed in part |
 
@@ -110,7 +111,6 @@ These are the [journal](../README.md)'s pages on snapshots, restores and second 
 | [SW9: a lagging shard left the archive with no second to read](../bugs/SW9-a-lagging-shard-left-no-second-to-read.md) |
 | [TB4: Slow readers of a large value stop the feed](../bugs/TB4-slow-readers-of-a-large-value-stop-the-feed.md) |
 | [TE1: Nobody stood in for a backup on a thin link](../bugs/TE1-nobody-stood-in-for-a-thin-link.md) |
-| [TE2: One dead write node stopped the archive for five minutes after a long outage](../bugs/TE2-a-dead-node-stopped-the-archive.md) |
 | [TF2: Two histories in two chains went unnoticed](../bugs/TF2-two-histories-in-two-chains.md) |
 | [TF3: Two clusters gave their bases one name](../bugs/TF3-two-clusters-gave-their-bases-one-name.md) |
 | [TO1: A backup that woke late set the archive's end back](../bugs/TO1-a-woken-backup-set-the-archive-back.md) |
