@@ -53,3 +53,12 @@ Models that had written none of these changes read them.
 | The quarantine's tests, for [exact repeats](exact-repeats.md). | Most are as strict under the new rule. Four were weaker: the chain of cancellations, the prompt hang-up, the nameless reset, and the checker's excuses, which can't catch a return to fences by key. |
 
 The hang-up, the nameless reset and the chain have been mended since.
+
+| Later edit | Verdict |
+|---|---|
+| `BackupsOnly.NoReadGoesToAWriteNode` expects no read at all. It had taken its baseline in the middle of a listing. | Stricter. |
+| Two tests of rights expect the new replies behind a denied `MULTI`. | As strict. They still compare exact bytes. |
+| `ReloadsDoNotMakeAWriteYounger` names Lettuce, and the rollback's test kills only after a write shows. | As strict. |
+| `ANilWaitsForACountAndForALongPipeline` has its short pipeline arrive in one piece. | The same assertions. The simulator had cut it between two commands, which makes it two pipelines. Our first guess, that a count hid the outage, was wrong, and its fix was dropped. |
+| `test_a_stop_answers_every_write_that_it_applied` excuses a pipeline that is cut after the gateway's two seconds, if none of it was applied. | **Weaker.** On an overloaded machine the gateway saw no pause between 77 pipelines. The test does not check that there was none. |
+| `GatewayLostCalls` accepts a write behind any refusal that its job has read. | **Weaker, and not yet mended.** It should demand that the refusal was read before the write was sent. |

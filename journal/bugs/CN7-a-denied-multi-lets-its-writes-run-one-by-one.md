@@ -12,4 +12,4 @@ Area: security. Kind: bug. State: fixed.
 
 **Test.** `Keyrings.ADeniedMultiRunsNoneOfItsCommandsAndCanBeEnded`. The table of rights in `tests/clients/test_users.py` now looks for the denial of `MULTI` in the reply to the next command.
 
-**Cost.** The reply to a denied `MULTI` differs from Valkey's.
+**Cost.** The reply to a denied `MULTI` differs from Valkey's. And a tester (a model) found that phpredis throws at the first `NOPERM` and never sends `EXEC`, so that object then fails every command. Four other libraries recover, and none of five stored anything. Ending the transaction at its first error would let the rest of a pipeline run, so we kept the fix.

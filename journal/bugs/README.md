@@ -58,6 +58,7 @@ Each page says what was tried, or that nothing was. The [README](../../docs/know
 | TOOL6 | [The feed shows gaps where the archive has no hole](TOOL6-the-feed-shows-gaps-where-the-archive-has-no-hole.md) |
 | QR5 | [A second loss forgets the first](QR5-a-second-loss-forgets-the-first.md) |
 | STV1 | [A starved cluster serves less than with 0.6.0](STV1-a-starved-cluster-serves-less-than-before.md) |
+| TB5 | [Another user's import misses the checkpoint](TB5-another-user-misses-an-imports-checkpoint.md) |
 
 ## Fixed in part
 

@@ -43,6 +43,7 @@ of the code.
 |---|---|
 | [KB2: A second run of a killed import overwrites later writes](../bugs/KB2-a-killed-import-is-run-again.md) | fixed in part |
 | [OT1: A rollback brings back a key that a client has since expired](../bugs/OT1-a-rollback-revives-a-key-that-was-expired.md) | fixed in part |
+| [TB5: Another user's import misses the checkpoint](../bugs/TB5-another-user-misses-an-imports-checkpoint.md) | open |
 | [TOOL3: A busy stream starves a filtered one](../bugs/TOOL3-a-busy-stream-starves-a-filtered-one.md) | open |
 | [TOOL6: The feed shows gaps where the archive has no hole](../bugs/TOOL6-the-feed-shows-gaps-where-the-archive-has-no-hole.md) | open |
 
