@@ -250,7 +250,7 @@ class Gateway::Impl final : Switchboard {
     context_.runtime.Count("gateway.reads", std::exchange(context_.reads, 0));
     NoteSettled();
     bool suspects = false;
-    context_.far_links = 0;  // Their ticks count them.
+    context_.far_links = context_.far_links_written = 0;  // Their ticks count them.
     link_pools_.Tick();
     link_pools_.ForEach([&suspects](const LinkPool& link_pool) { suspects |= link_pool.suspects_a_node(); });
     RefreshSlotTable(suspects);

@@ -234,7 +234,10 @@ void Link::Tick() {
   const bool idle = std::exchange(requests_at_tick_, requests_) == requests_ && requests_ == replies_;
   idle_ticks_ = idle ? std::min(idle_ticks_ + 1, kTicksBeforeRest) : 0;
   if (idle) output_->Shrink();
-  if (far_ && idle_ticks_ < kTicksBeforeRest) ++context_.far_links;
+  if (far_ && idle_ticks_ < kTicksBeforeRest) {
+    ++context_.far_links;
+    context_.far_links_written += (flags_sent_ & link::kWrites) != 0 ? 1 : 0;
+  }
   if (requests_ != replies_ || hailing_) ++silent_ticks_;
   if (SilentTooLong()) {
     context_.runtime.Count("gateway.link_given_up");

@@ -108,6 +108,7 @@ class Link final : StreamHandler {
   void TellSettled();
   void Count(link::Header& header, bool awaited) {
     header.flags |= awaited || busy() ? 0 : link::kCanWait;
+    flags_sent_ |= header.flags;
     ++requests_;
     awaited_ += awaited ? 1 : 0;
   }
@@ -135,6 +136,7 @@ class Link final : StreamHandler {
   std::string error_;
   bool retiring_ = false;
   bool far_ = false;
+  uint8_t flags_sent_ = 0;  // By any request.
 
   uint64_t requests_ = 0;
   uint64_t replies_ = 0;

@@ -5,9 +5,11 @@
 // quiet links, and sends all that has come of it. There is one before each beat of the nodes, so a write loses at most
 // a beat each way. Clients that wait for their replies are served at once. See journal/gateway-rounds.md.
 
+#include <algorithm>
 #include <cstdint>
 
 #include "runtime/schedule.h"
+#include "runtime/stream_gauge.h"
 
 namespace tercet::gateway {
 
@@ -25,6 +27,16 @@ inline constexpr Duration kStreamLingers = 32ms;
 inline constexpr size_t kManyFarLinks = 8;
 inline constexpr Duration kFarRoundTrip = 1ms;
 
+// Such a thread also knows a stream by its rate: one write for each link to an owner and each beat. Otherwise quicker
+// commits would leave it too few under way, and each would travel alone. The samples are long, since rounds shift
+// writes from one to the next. See journal/streams-by-rate.md.
+inline StreamRule FarStreamRule(size_t links_to_owners, Duration beat) {
+  return {.sample_writes = 1024,
+          .sample_time = 16 * beat,
+          .least_rate = static_cast<double>(std::max(links_to_owners, kManyFarLinks) * 1s / beat),
+          .least_share_kept = 0.8};
+}
+
 inline constexpr Duration kRoundGap = kFlushBeat / 2;  // What is put off runs halfway between rounds too.
 inline constexpr Duration kLeadOfBeat = 1ms;
 inline void AtNextRound(Runtime& runtime, Task task) { AtNextBeat(runtime, kRoundGap, std::move(task), kLeadOfBeat); }
@@ -41,10 +53,10 @@ class RoundMembership {
  public:
   bool holds(Instant now) const { return now < until_; }
 
-  void Join(Stream& stream, Instant now, Duration beat) {
-    if (until_ - now > kStreamLingers / 2) return;
-    until_ = now + kStreamLingers;
-    stream.ReadAtBeats(kStreamLingers, beat);
+  void Join(Stream& stream, Instant now, Duration beat, Duration length = kStreamLingers) {
+    if (std::chrono::abs(now + length - until_) < kStreamLingers / 2) return;
+    until_ = now + length;
+    stream.ReadAtBeats(length, beat);
   }
   void Leave(Stream& stream) {
     if (std::exchange(until_, {}) != Instant()) stream.ReadAtBeats({}, {});
@@ -57,18 +69,22 @@ class RoundMembership {
 // What a client's recent input says of its patience.
 class ClientPace {
  public:
+  static constexpr Duration kMemory = 1s;
+
   struct Input {
-    bool overlaps = false;  // The client has sent it without waiting for the replies to earlier calls.
+    bool overlaps = false;  // The client has not sent it in answer to the replies to earlier calls.
     bool ample = false;     // So large that the socket might have filled by the next round.
     uint64_t reads = 0;
     uint64_t writes = 0;
+    Duration round{};  // The beat, if it was read in a round.
   };
 
   void OnInput(const Input& input, Instant now) {
     if (input.overlaps && (input.writes == 0 || ++overlaps_ > kInputsToJudge)) overlaps_until_ = now + kMemory;
     if (input.overlaps || input.reads + input.writes > 1) pipelines_until_ = now + kMemory;
     if (input.writes > 0) writes_until_ = now + kMemory;
-    if (!input.ample && (input.reads < kReadsOfABatch || input.reads <= input.writes)) return;
+    const uint64_t batch = kReadsOfABatch * std::max<uint64_t>(input.round / kFarBeat, 1);
+    if (!input.ample && (input.reads < batch || input.reads <= input.writes)) return;
     // One batch may only be what piled up in a pause, such as behind a scan.
     eager_until_ = now + (now - std::exchange(batch_at_, now) < kEagerFor ? kEagerFor : kFlushBeat);
   }
@@ -81,7 +97,6 @@ class ClientPace {
   bool pipelines(Instant now) const { return now < pipelines_until_; }
 
  private:
-  static constexpr Duration kMemory = 1s;
   // After batch upon batch. It is short, since all of a thread's clients send batches while it catches up after a
   // stall.
   static constexpr Duration kEagerFor = 100ms;

@@ -83,6 +83,9 @@ class Session final : StreamHandler {
   bool ReadsAhead() const;
   void BeginPipeline();
   void JudgeLoad();
+  // Whether the present input shows a client that does not wait for each reply. `round` is as in ClientPace::Input.
+  bool KeepsOwnPace(Duration round) const;
+  void NotePace(const ClientPace::Input& seen);
   void JoinOrLeaveRounds();
   void Resume();
   bool CanMove();
@@ -134,6 +137,7 @@ class Session final : StreamHandler {
 
   ClientPace pace_;
   RoundMembership rounds_;
+  Instant replied_at_;
   const size_t ample_input_;  // As in ClientPace.
   WholeCall call_;
   uint64_t sought_ = 0;  // The replies for which proof was last sought.

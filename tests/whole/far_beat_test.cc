@@ -37,6 +37,10 @@ class FarBeat : public GatewayScript {
       if (each) each();
     }
   }
+  // 4,000 keys a second.
+  void ThinStream(Duration length) {
+    for (const Instant end = world.Now() + length; world.Now() < end; world.RunFor(500us)) SendWrites(2);
+  }
   // Links are measured once a second.
   void WarmUp() { Stream(1500ms); }
 
@@ -82,6 +86,83 @@ TEST_F(FarBeat, IsNotForAClientThatWaitsForEachBatch) {
     ASSERT_TRUE(world.RunUntil([&] { return app.replies_waiting() == sent; }, 5s));
   }
   EXPECT_EQ(world.counter("write.far_beats"), 0U);
+}
+
+// It never has more than about a hundred writes under way.
+TEST_F(FarBeat, IsKeptByAThinStream) {
+  PutHostsApart();
+  ThinStream(3s);
+  const uint64_t flushes = world.counter("write.flushes");
+  const uint64_t far_beats = world.counter("write.far_beats");
+  ThinStream(400ms);
+  const uint64_t beats = 8 * (400ms / kFarBeat);
+  EXPECT_GT(world.counter("write.far_beats") - far_beats, beats * 3 / 4);
+  EXPECT_LE(world.counter("write.flushes") - flushes, beats + beats / 10);
+}
+
+TEST_F(FarBeat, IsNotForLessThanAWriteForEachOwnerAndBeat) {
+  PutHostsApart();
+  for (const Instant end = world.Now() + 8s; world.Now() < end; world.RunFor(1500us)) SendWrites(1);
+  EXPECT_EQ(world.counter("write.far_beats"), 0U);
+}
+
+TEST_F(FarBeat, IsSeldomTriedOnCallersThatShareAConnectionAndWait) {
+  PutHostsApart();
+  const auto call = [this](Duration length) {
+    for (const Instant end = world.Now() + length; world.Now() < end; world.RunFor(250us))
+      SendWrites(static_cast<int>(app.replies_waiting() + 64 - sent));
+  };
+  call(5s);
+  const uint64_t far_beats = world.counter("write.far_beats");
+  call(4s);
+  EXPECT_LT(world.counter("write.far_beats") - far_beats, 8 * (4s / kFarBeat) / 10);
+}
+
+class ReaderBesideAFarStream : public FarBeat {
+ protected:
+  // It sends a GET whenever it has had its last reply for `pause`. Returns the share of those that were unhurried.
+  double ShareUnhurried(Duration length, Duration pause) {
+    const uint64_t unhurried = world.counter("read.unhurried");
+    const uint64_t before = asked;
+    Stream(length, [&] {
+      if (reader.replies_waiting() < asked) owed_at = world.Now();
+      if (world.Now() - owed_at > pause) Ask();
+    });
+    return static_cast<double>(world.counter("read.unhurried") - unhurried) / static_cast<double>(asked - before);
+  }
+  void SendWithoutWaiting() {
+    Stream(2ms, [this] { Ask(); });
+  }
+  void Ask() {
+    reader.Send({"GET", std::to_string(asked++)});
+    owed_at = world.Now();
+  }
+
+  PlainClient reader{cluster, gateway};
+  uint64_t asked = 0;
+  Instant owed_at;
+};
+
+TEST_F(ReaderBesideAFarStream, StaysInTheRoundsHoweverThinOnceItHasSentWithoutWaiting) {
+  PutHostsApart();
+  WarmUp();
+  SendWithoutWaiting();
+  ShareUnhurried(1200ms, 60ms);
+  EXPECT_GT(ShareUnhurried(1s, 60ms), 0.9);
+}
+
+TEST_F(ReaderBesideAFarStream, IsServedAtOnceIfItHasAlwaysWaited) {
+  PutHostsApart();
+  WarmUp();
+  EXPECT_EQ(ShareUnhurried(500ms, 60ms), 0);
+}
+
+TEST_F(ReaderBesideAFarStream, IsServedAtOnceAgainWhenItsRepliesSetItsPace) {
+  PutHostsApart();
+  WarmUp();
+  SendWithoutWaiting();
+  ShareUnhurried(1200ms, {});
+  EXPECT_EQ(ShareUnhurried(300ms, {}), 0);
 }
 
 TEST_F(FarBeat, IsNotForNearOwners) {

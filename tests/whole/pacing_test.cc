@@ -1,7 +1,7 @@
 // When writes wait for company.
 
+#include "runtime/stream_gauge.h"
 #include "shard/write/beat_pacer.h"
-#include "shard/write/stream_gauge.h"
 #include "whole/harness/script.h"
 
 namespace tercet::whole::pacing_test {
@@ -158,7 +158,7 @@ TEST(StreamGauge, OneSlowSampleDoesNotMakeWaitingClientsPassForAStream) {
     for (int flush = 0; flush < 2000; ++flush) {
       held_back += gauge.streaming() ? 1 : 0;
       now += gauge.streaming() ? 4ms : flush == slow ? 14ms : 2ms;
-      gauge.OnFlush(now, 16, true);
+      gauge.OnWrites(now, 16, true);
     }
     ASSERT_LT(held_back, 100) << slow;
   }

@@ -101,7 +101,7 @@ void GroupCommit::Flush() {
   const bool waited_long = beat_ > kFlushBeat;
   if (waited_long) runtime_.Count("write.long_beats");
   if (!timed_ && in_flight() > 0) timed_ = {appended_, now};
-  gauge_.OnFlush(runtime_.Now(), waiting_writes_, overlapped_);
+  gauge_.OnWrites(runtime_.Now(), waiting_writes_, overlapped_);
   pacer_.OnFlush({now, runtime_.WallClock(), waiting_writes_, stream_, waited_long});
   lone_writers_.OnFlush();
   heavy_ = waiting_writes_ >= kHeavyWrites * (beat_ / kFlushBeat) || runtime_.Chaos("write.heavy_flush");

@@ -4,14 +4,22 @@
 
 namespace tercet {
 
+// The defaults are an owner's, and measure a rate to about a tenth.
+struct StreamRule {
+  uint64_t sample_writes = 128;  // A sample has at least this much of both.
+  Duration sample_time = 16ms;
+  double least_rate = 600;  // Below it, a write would seldom find company.
+  double least_share_kept = 0.75;
+};
+
 // Tells a stream of writes that come on their own schedule, which lose nothing by waiting a few milliseconds for
 // company, from clients that each wait for a reply, whom that would slow down in proportion.
 //
 // Their timing looks alike, so it tries waiting now and then, and goes on while the rate of arrivals holds up.
 class StreamGauge {
  public:
-  // `overlapped`: some of these writes arrived while earlier ones were uncommitted. A lone client's never do.
-  void OnFlush(Instant now, uint64_t writes, bool overlapped);
+  // `overlapped`: some of these writes arrived while earlier ones were under way. A lone client's never do.
+  void OnWrites(Instant now, uint64_t writes, bool overlapped, const StreamRule& rule = {});
   bool streaming() const { return streaming_; }
 
  private:
