@@ -28,13 +28,14 @@ inline constexpr size_t kManyFarLinks = 8;
 inline constexpr Duration kFarRoundTrip = 1ms;
 
 // Such a thread also knows a stream by its rate: one write for each link to an owner and each beat. Otherwise quicker
-// commits would leave it too few under way, and each would travel alone. The samples are long, since rounds shift
-// writes from one to the next. See journal/streams-by-rate.md.
+// commits would leave it too few under way, and each would travel alone. The samples are long, so as to see that
+// clients who wait lose a tenth, though rounds shift writes from one sample to the next. See
+// journal/streams-by-rate.md.
 inline StreamRule FarStreamRule(size_t links_to_owners, Duration beat) {
-  return {.sample_writes = 1024,
-          .sample_time = 16 * beat,
+  return {.sample_writes = 2048,
+          .sample_time = 32 * beat,
           .least_rate = static_cast<double>(std::max(links_to_owners, kManyFarLinks) * 1s / beat),
-          .least_share_kept = 0.8};
+          .least_share_kept = 0.9};
 }
 
 inline constexpr Duration kRoundGap = kFlushBeat / 2;  // What is put off runs halfway between rounds too.

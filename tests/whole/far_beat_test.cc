@@ -95,9 +95,7 @@ TEST_F(FarBeat, IsKeptByAThinStream) {
   const uint64_t flushes = world.counter("write.flushes");
   const uint64_t far_beats = world.counter("write.far_beats");
   ThinStream(400ms);
-  const uint64_t beats = 8 * (400ms / kFarBeat);
-  EXPECT_GT(world.counter("write.far_beats") - far_beats, beats * 3 / 4);
-  EXPECT_LE(world.counter("write.flushes") - flushes, beats + beats / 10);
+  EXPECT_GT(world.counter("write.far_beats") - far_beats, (world.counter("write.flushes") - flushes) * 9 / 10);
 }
 
 TEST_F(FarBeat, IsNotForLessThanAWriteForEachOwnerAndBeat) {
@@ -112,10 +110,11 @@ TEST_F(FarBeat, IsSeldomTriedOnCallersThatShareAConnectionAndWait) {
     for (const Instant end = world.Now() + length; world.Now() < end; world.RunFor(250us))
       SendWrites(static_cast<int>(app.replies_waiting() + 64 - sent));
   };
-  call(5s);
+  call(6s);
+  const uint64_t flushes = world.counter("write.flushes");
   const uint64_t far_beats = world.counter("write.far_beats");
-  call(4s);
-  EXPECT_LT(world.counter("write.far_beats") - far_beats, 8 * (4s / kFarBeat) / 10);
+  call(6s);
+  EXPECT_LT(world.counter("write.far_beats") - far_beats, (world.counter("write.flushes") - flushes) / 10);
 }
 
 class ReaderBesideAFarStream : public FarBeat {
