@@ -27,8 +27,8 @@ inline constexpr Feature kWholeSteps{6};
 // Each archived second has an era, which counts the steps back of the cluster's time.
 inline constexpr Feature kEras{5};
 
-// An owner has about eight standbys. An older controller would gather them into two again whenever it led.
-inline constexpr Feature kEightStandbys{5};
+// An owner's standbys are gathered into one. An older controller would spread them again whenever it led.
+inline constexpr Feature kOneStandby{6};
 
 // Holders take the small reads of many shards as one flat batch.
 inline constexpr Feature kKeyBatches{5};

@@ -48,7 +48,7 @@ class Locality : public Planning {
   }
 
   void ExpectFewPeersAndEvenShares(double mean_peers, size_t most_peers) {
-    const std::multiset<size_t> peers = PeerCounts(kStandbys);
+    const std::multiset<size_t> peers = PeerCounts();
     EXPECT_LE(static_cast<double>(std::reduce(peers.begin(), peers.end())) / static_cast<double>(peers.size()),
               mean_peers);
     EXPECT_LE(*peers.rbegin(), most_peers);
@@ -67,10 +67,9 @@ class Locality : public Planning {
 };
 
 TEST_F(Locality, ShortAbsencesLeaveNoTrace) {
-  constexpr size_t kAny = SIZE_MAX;
   for (const auto& [size, shards] : sizes) {
     Begin(size, shards);
-    const std::multiset<size_t> before = PeerCounts(kAny);
+    const std::multiset<size_t> before = PeerCounts(false);
     const std::multiset<size_t> with_standbys = PeerCounts();
     for (size_t left = size; left > 0; --left) {
       const NodeId node = AnyNode();
@@ -79,8 +78,8 @@ TEST_F(Locality, ShortAbsencesLeaveNoTrace) {
       Set(node, Presence::kUp);
       ASSERT_EQ(SettleAndCountCopies(), 0);
     }
-    EXPECT_EQ(PeerCounts(kAny), before);
-    // A standby has only two of an owner's shards, so nothing favours the one that returns over its substitute.
+    EXPECT_EQ(PeerCounts(false), before);
+    // Nothing favours a standby that returns over its substitute.
     const std::multiset<size_t> after = PeerCounts();
     EXPECT_LE(std::reduce(after.begin(), after.end()), std::reduce(with_standbys.begin(), with_standbys.end()));
     EXPECT_LE(*after.rbegin(), *with_standbys.rbegin() + 1);

@@ -111,8 +111,8 @@ class Planning : public testing::Test {
     return *counts.rbegin() - *counts.begin();
   }
 
-  // Of the other write nodes that a write node talks with, the first `standbys` count as two at most.
-  std::multiset<size_t> PeerCounts(size_t standbys = 2) const {
+  // Without `in_log`, those among write nodes are left out.
+  std::multiset<size_t> PeerCounts(bool in_log = true) const {
     std::map<NodeId, std::set<NodeId>> peers;
     for (ShardId shard = 0; shard < fleet->shard_count(); ++shard) {
       const Placement& placement = *fleet->placement(shard);
@@ -127,13 +127,12 @@ class Planning : public testing::Test {
     std::multiset<size_t> counts;
     const auto writes = [this](NodeId node) { return fleet->Of(node).role == Role::kWrite; };
     for (const auto& [node, others] : peers) {
-      const size_t in_log = writes(node) ? std::ranges::count_if(others, writes) : 0;
-      counts.insert(others.size() - (std::clamp<size_t>(in_log, 2, standbys) - 2));
+      counts.insert(others.size() - (!in_log && writes(node) ? std::ranges::count_if(others, writes) : 0));
     }
     return counts;
   }
 
-  size_t MostPeers() const { return *PeerCounts(kStandbys).rbegin(); }
+  size_t MostPeers() const { return *PeerCounts().rbegin(); }
 
   static size_t Machines(const std::vector<Process>& processes) {
     std::set<MachineId> machines;

@@ -153,6 +153,8 @@ TEST_F(Scale, ANewLeaderFinishesTheFirstLayout) {
 }
 
 TEST_F(Scale, TheFirstLayoutTakesManyTurnsAndOutlivesAFaultBetweenThem) {
+  // On machines of different sizes, the first draft gives some standbys two owners.
+  for (unsigned machine = 1; machine < 450; machine += 12) AddNode(Role::kWrite, machine);
   StartMachines(0, 450, 3ms);
   ASSERT_TRUE(rig.Await([this] { return Count("layout_refined") > 0; }, 5s));
   EXPECT_EQ(rig.proposals(), 0);

@@ -1,112 +1,238 @@
 #include <random>
+#include <ranges>
 
+#include "control/placement/staffing.h"
 #include "control/planning.h"
 
 namespace tercet::control::standbys_test {
 namespace {
 
-// The parameters are the numbers of write nodes and of zones. There are a third as many merge nodes and backups.
-class Standbys : public Planning, public testing::WithParamInterface<std::tuple<unsigned, unsigned>> {
+struct Shape {
+  unsigned writers = 0;
+  unsigned shards = 0;
+  unsigned zones = 0;
+  unsigned writers_per_machine = 1;
+};
+
+void PrintTo(const Shape& shape, std::ostream* out) {
+  *out << fmt::format("{}w_{}s_{}z_{}m", shape.writers, shape.shards, shape.zones, shape.writers_per_machine);
+}
+
+// There are a third as many merge nodes and backups as write nodes, and at least three.
+class Fleet : public Planning, public testing::WithParamInterface<Shape> {
  protected:
-  Standbys() {
-    Reset(1024);
-    for (unsigned i = 0; i < writers; ++i) {
-      Join(Role::kWrite, i);
-      if (i >= writers / 3) continue;
-      Join(Role::kMerge, i);
-      Join(Role::kBackup, i);
+  void Begin(bool upgraded = true) {
+    Reset(shape.shards);
+    fleet->AllowOneStandby(upgraded);
+    for (unsigned i = 0; i < shape.writers; ++i) {
+      const unsigned machine = i / shape.writers_per_machine;
+      Add(Role::kWrite, machine, ZoneOf(machine));
+    }
+    for (unsigned i = 0; i < std::max(3U, shape.writers / 9 * 3); ++i) {
+      for (const Role role : {Role::kMerge, Role::kBackup}) Add(role, nodes.size(), ZoneOf(i));
     }
     LayOutAndRefine();
   }
 
-  void Join(Role role, unsigned number) { Add(role, nodes.size(), zones == 0 ? 0 : 1 + number % zones); }
-  void Set(NodeId node, Presence presence) {
-    Change(node, [presence](Condition& condition) { condition.presence = presence; });
+  unsigned ZoneOf(unsigned number) const { return shape.zones == 0 ? 0 : 1 + number % shape.zones; }
+  const std::vector<const Worker*>& writers() const { return fleet->Alive(Role::kWrite); }
+  const Worker& AnyWriter() { return *writers()[random_() % writers().size()]; }
+  void Set(const std::vector<NodeId>& some, Presence presence) {
+    for (const NodeId node : some) Change(node, [presence](Condition& condition) { condition.presence = presence; });
   }
 
-  // The most that a write node would gain by the loss of any other, against an even share.
-  double WorstGain() const {
-    uint32_t most = 0;
-    for (const Worker* owner : fleet->Alive(Role::kWrite)) {
-      for (const auto& [standby, shards] : owner->standbys) most = std::max(most, shards);
+  template <class Test>
+  std::vector<NodeId> NodesWhere(Test test) const {
+    std::vector<NodeId> some = nodes;
+    std::erase_if(some, [&](NodeId node) { return !fleet->Of(node).alive() || !test(fleet->Of(node).process); });
+    return some;
+  }
+
+  std::vector<Placement> Placements() const {
+    std::vector<Placement> all;
+    all.reserve(shape.shards);
+    for (ShardId shard = 0; shard < shape.shards; ++shard) all.push_back(*fleet->placement(shard));
+    return all;
+  }
+
+  // Returns the most shards that an heir has gained.
+  size_t FailOver(const std::vector<NodeId>& lost) {
+    const std::vector<Placement> before = Placements();
+    Set(lost, Presence::kGone);
+    RepairAll();
+    std::map<NodeId, size_t> gains;
+    size_t most = 0;
+    for (ShardId shard = 0; shard < shape.shards; ++shard) {
+      const Placement& placement = *fleet->placement(shard);
+      ExpectLawful(placement);
+      EXPECT_GE(CountZones(placement.members), 2);
+      if (placement.owner() != before[shard].owner()) most = std::max(most, ++gains[placement.owner().node]);
     }
-    return most / static_cast<double>(fleet->Quota(Role::kWrite, Duty::kOwner));
+    return most;
   }
 
   // Returns how many shards have another owner once the moves have ended.
   size_t SettleAndCountOwners() {
-    std::vector<Process> before;
-    before.reserve(fleet->shard_count());
-    for (ShardId shard = 0; shard < fleet->shard_count(); ++shard) before.push_back(fleet->placement(shard)->owner());
+    const std::vector<Placement> before = Placements();
     Settle();
     size_t moved = 0;
-    for (ShardId shard = 0; shard < before.size(); ++shard) moved += fleet->placement(shard)->owner() != before[shard];
+    for (ShardId shard = 0; shard < before.size(); ++shard)
+      moved += fleet->placement(shard)->owner() != before[shard].owner();
     return moved;
   }
 
-  const unsigned writers = std::get<0>(GetParam());
-  const unsigned zones = std::get<1>(GetParam());
+  size_t Quarter() const { return std::max(shape.shards / shape.writers / 4, 1U); }
+
+  // An owner has a second standby only for shards whose voting backup the first would displace.
+  void ExpectGathered(const std::string& when, double most_owners = 1.5) {
+    std::map<NodeId, double> loads;
+    size_t batches = 0;
+    for (const Worker* owner : writers()) {
+      batches += owner->standbys.size();
+      EXPECT_LE(owner->standbys.size(), shape.zones == 3 ? 2 : 1) << when;
+      for (const auto& [standby, shards] : owner->standbys)
+        loads[standby] += shards / static_cast<double>(owner->shards(Duty::kOwner).size());
+      if (owner->standbys.size() != 2) continue;
+      const auto takes_the_rest = [&](const auto& entry) {
+        const Process& standby = fleet->Of(entry.first).process;
+        return std::ranges::all_of(owner->shards(Duty::kOwner), [&](ShardId shard) {
+          return fleet->placement(shard)->HasMember(standby) || DisplacesVoter(*fleet->placement(shard), standby);
+        });
+      };
+      EXPECT_TRUE(std::ranges::any_of(owner->standbys, takes_the_rest)) << when;
+    }
+    const double most = std::ranges::max(loads | std::views::values);
+    EXPECT_LE(most, most_owners + kRoundingError) << when;
+    RecordProperty(when, fmt::format("{:.2f} standbys for an owner; the fullest stands by for {:.2f}",
+                                     static_cast<double>(batches) / static_cast<double>(writers().size()), most));
+  }
+
+  const Shape shape = GetParam();
+
+ private:
+  std::mt19937 random_{1};
 };
 
-TEST_P(Standbys, NoHeirGainsOverAQuarterAndFewShardsMoveAgain) {
-  std::mt19937 random(1);
+using OneStandby = Fleet;
+
+TEST_P(OneStandby, NoHeirGainsOverAQuarterAndFewShardsMoveAgain) {
+  Begin();
+  ExpectGathered("new");
   for (int kills = 0; kills < 6; ++kills) {
-    EXPECT_LE(WorstGain(), 0.25) << "after " << kills;
-    const Worker& lost = *fleet->Alive(Role::kWrite)[random() % writers];
+    const Worker& lost = AnyWriter();
     const size_t owned = lost.shards(Duty::kOwner).size();
-    Set(lost.id(), Presence::kGone);
-    RepairAll();
+    const size_t gain = FailOver({lost.id()});
+    EXPECT_LE(gain, Quarter()) << "kill " << kills;
     const size_t moved = SettleAndCountOwners();
     EXPECT_LE(moved, owned / 2);
-    RecordProperty(fmt::format("kill_{}", kills), fmt::format("{} of {} move again", moved, owned));
+    RecordProperty(fmt::format("kill_{}", kills), fmt::format("{} to an heir, {} of {} again", gain, moved, owned));
+    ExpectGathered(fmt::format("lost_{}", kills), 2);
     // The node returns, or another takes its place.
     if (kills % 2 == 0) {
-      Set(lost.id(), Presence::kUp);
+      Set({lost.id()}, Presence::kUp);
     } else {
       Add(Role::kWrite, nodes.size(), static_cast<unsigned>(lost.process.zone));
     }
     Settle();
+    ExpectGathered(fmt::format("back_{}", kills));
   }
-  EXPECT_LE(WorstGain(), 0.25);
 }
 
-TEST_P(Standbys, TheOtherZonesShareALostOneEvenly) {
-  if (zones == 0) return;
-  std::vector<NodeId> zone = nodes;
-  std::erase_if(zone, [this](NodeId node) { return fleet->Of(node).process.zone != ZoneId{2}; });
-  for (const NodeId node : zone) Set(node, Presence::kGone);
-  RepairAll();
+TEST_P(OneStandby, NoHeirOfAMachineGainsOverAQuarter) {
+  Begin();
+  const MachineId machine = AnyWriter().process.machine;
+  EXPECT_LE(FailOver(NodesWhere([machine](const Process& node) { return node.machine == machine; })), Quarter());
+}
+
+// Such as one that has just joined, or whose few shards are hot.
+TEST_P(OneStandby, ANodeWithFewShardsGainsNoMoreThanOthersMay) {
+  Begin();
+  const NodeId lost = AnyWriter().id();
+  Add(Role::kWrite, nodes.size(), static_cast<unsigned>(fleet->Of(lost).process.zone));
+  EXPECT_LE(FailOver({lost}), Quarter());
+}
+
+TEST_P(OneStandby, AnOwnerReplacesItsStandbyWithOneNode) {
+  Begin();
+  const Worker& owner = AnyWriter();
+  ASSERT_FALSE(owner.standbys.empty());
+  const size_t standbys = owner.standbys.size();
+  const std::set<ShardId> owned = owner.shards(Duty::kOwner);
+  FailOver({owner.standbys.begin()->first});
+  std::set<NodeId> next;
+  for (const ShardId shard : owned) next.insert(fleet->placement(shard)->members[1].node);
+  EXPECT_LE(next.size(), standbys);
+}
+
+TEST_P(OneStandby, TheOtherZonesShareALostOneEvenly) {
+  if (shape.zones == 0) return;
+  Begin();
+  const std::vector<NodeId> zone = NodesWhere([](const Process& node) { return node.zone == ZoneId{2}; });
+  FailOver(zone);
   const size_t quota = fleet->Quota(Role::kWrite, Duty::kOwner);
-  for (const Worker* heir : fleet->Alive(Role::kWrite)) EXPECT_LE(heir->shards(Duty::kOwner).size(), quota * 11 / 10);
-  EXPECT_LE(SettleAndCountOwners(), fleet->shard_count() / 50);
-  for (const NodeId node : zone) Set(node, Presence::kUp);
+  for (const Worker* heir : writers()) EXPECT_LE(heir->shards(Duty::kOwner).size(), quota * 11 / 10);
+  EXPECT_LE(SettleAndCountOwners(), shape.shards / 50);
+  ExpectGathered("lost", 2);
+  Set(zone, Presence::kUp);
   Settle();
   for (const NodeId node : zone) {
     if (fleet->Of(node).role != Role::kWrite) continue;
-    EXPECT_GE(fleet->Of(node).shards(Duty::kOwner).size() + 1, fleet->shard_count() * 97 / 100 / writers);
+    EXPECT_GE(fleet->Of(node).shards(Duty::kOwner).size() + 1, shape.shards * 97 / 100 / shape.writers);
   }
-  EXPECT_LE(WorstGain(), 0.25);
+  ExpectGathered("back", 2);
 }
 
-// As release 0.5.0 laid a cluster out.
-TEST_P(Standbys, TwoForEachOwnerAreSpreadWithOneChangeOfEachShard) {
-  std::map<NodeId, std::map<uint64_t, Process>> pairs;
-  for (ShardId shard = 0; shard < fleet->shard_count(); ++shard) {
-    Placement placement = *fleet->placement(shard);
-    Process& standby = placement.members[1];
-    const uint64_t half = zones == 0 ? shard % 2 : ZoneKey(standby);
-    standby = pairs[placement.owner().node].try_emplace(half, standby).first->second;
-    fleet->Assign(shard, placement);
+TEST_P(OneStandby, AZoneThatWasBrieflyAwayStandsByAgain) {
+  if (shape.zones == 0) return;
+  Begin();
+  const std::vector<NodeId> zone = NodesWhere([](const Process& node) { return node.zone == ZoneId{2}; });
+  for (const Presence presence : {Presence::kAway, Presence::kUp}) {
+    Set(zone, presence);
+    Settle();
   }
-  ASSERT_GE(WorstGain(), 0.3);
+  ExpectGathered("back");
+}
 
+TEST_P(OneStandby, SpreadStandbysAreGatheredOnlyAfterTheUpgrade) {
+  Begin(false);
+  for (const Worker* owner : writers()) ASSERT_GE(owner->standbys.size(), 2);
+  EXPECT_EQ(Settle(), 0);
+  fleet->AllowOneStandby(true);
+  const std::vector<Placement> before = Placements();
   const size_t moves = Settle();
   RecordProperty("moves", static_cast<int>(moves));
-  EXPECT_LE(moves, fleet->shard_count());
-  EXPECT_LE(WorstGain(), 0.25);
+  EXPECT_LE(moves, shape.shards);
+  for (ShardId shard = 0; shard < shape.shards; ++shard)
+    EXPECT_EQ(fleet->placement(shard)->owner(), before[shard].owner());
+  ExpectGathered("upgraded");
 }
 
-INSTANTIATE_TEST_SUITE_P(Fleets, Standbys, testing::Combine(testing::Values(9, 18, 63), testing::Values(0, 3)));
+INSTANTIATE_TEST_SUITE_P(Fleets, OneStandby,
+                         testing::Values(Shape{9, 1024, 0}, Shape{9, 1024, 3}, Shape{18, 1024, 0}, Shape{18, 1024, 3},
+                                         Shape{63, 1024, 0}, Shape{63, 1024, 3}, Shape{18, 256, 3, 2},
+                                         Shape{48, 256, 3}, Shape{96, 256, 3, 2}, Shape{100, 256, 0}),
+                         testing::PrintToStringParamName());
+
+using FewWriters = Fleet;
+
+TEST_P(FewWriters, EveryHeirHasTheLog) {
+  Begin();
+  for (int kills = 0; kills < 6; ++kills) {
+    const std::vector<Placement> before = Placements();
+    const NodeId lost = AnyWriter().id();
+    FailOver({lost});
+    for (ShardId shard = 0; shard < shape.shards; ++shard)
+      EXPECT_TRUE(before[shard].HasMember(fleet->placement(shard)->owner())) << "kill " << kills;
+    Settle();
+    Set({lost}, Presence::kUp);
+    Settle();
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Fleets, FewWriters,
+                         testing::Values(Shape{2, 64, 0}, Shape{3, 64, 0}, Shape{3, 256, 3}, Shape{4, 256, 0},
+                                         Shape{4, 256, 3}),
+                         testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace tercet::control::standbys_test

@@ -56,6 +56,9 @@ bool Follow(Round& round, Plan& plan, bool owners) {
 
 std::vector<ShardId> Balance(ClusterModel& model, Plan& plan, std::vector<Readiness> readiness, const Brake& brake) {
   Round round(model, std::move(readiness), brake);
+  for (ShardId shard = 0; shard < model.shard_count(); ++shard) {
+    if (round.Ready(shard, Duty::kOwner)) model.NoteArrived(shard);
+  }
   const bool owners_done = Follow(round, plan, true);
   Leveller(round, Role::kMerge, Duty::kMerger, {}).Level();
   Separate(round);

@@ -19,12 +19,6 @@ constexpr double kMostFill = 0.8;
 
 Duty FileDutyOf(Role role) { return role == Role::kMerge ? Duty::kMerger : Duty::kBackup; }
 
-// In whole parts of a node, so that sums are exact.
-constexpr size_t kPartsOfANode = 1024;
-size_t StandbyCapacity(const Worker& node) {
-  return node.role == Role::kWrite && node.sound() ? static_cast<size_t>(node.capacity * kPartsOfANode) : 0;
-}
-
 uint32_t CountOf(const Worker::Tally& counts, NodeId node) {
   const auto found = counts.find(node);
   return found == counts.end() ? 0 : found->second;
@@ -40,7 +34,7 @@ ClusterModel::ClusterModel(const ClusterModel& other)
       least_zones_(other.least_zones_),
       version_(other.version_),
       shard_bytes_(other.shard_bytes_),
-      standbys_(other.standbys_),
+      may_gather_standbys_(other.may_gather_standbys_),
       shards_(other.shards_),
       kept_(other.kept_) {
   for (const auto& [id, original] : other.workers_) {
@@ -92,18 +86,12 @@ void ClusterModel::Enter(const Worker& worker) {
   auto& alive = alive_[static_cast<size_t>(worker.role)];
   alive.insert(std::ranges::lower_bound(alive, worker.id(), {}, &Worker::id), &worker);
   ++zones_[ZoneKey(worker.process)];
-  standby_capacity_ += StandbyCapacity(worker);
-  standby_capacity_in_[ZoneKey(worker.process)] += StandbyCapacity(worker);
 }
 
 void ClusterModel::Leave(const Worker& worker) {
   std::erase(alive_[static_cast<size_t>(worker.role)], &worker);
   const uint64_t zone = ZoneKey(worker.process);
-  standby_capacity_ -= StandbyCapacity(worker);
-  standby_capacity_in_.at(zone) -= StandbyCapacity(worker);
-  if (--zones_.at(zone) > 0) return;
-  zones_.erase(zone);
-  standby_capacity_in_.erase(zone);
+  if (--zones_.at(zone) == 0) zones_.erase(zone);
 }
 
 void ClusterModel::NoteShardBytes(uint64_t bytes, bool lasting) {
@@ -206,6 +194,11 @@ void ClusterModel::Assign(ShardId shard, const Placement& placement) {
   TERCET_CHECK(placement.WellFormed());
   Shard& state = shards_[shard];
   if (state.placement) {
+    if (state.placement->owner().node != placement.owner().node) {
+      NoteArrived(shard);
+      state.arriving = true;
+      ++workers_[placement.owner().node].arriving;
+    }
     Count(shard, *state.placement, false);
     std::vector<NodeId>& former = state.former_holders;
     // One that is sound, or up and full, has only been relieved, and soon deletes the files.
@@ -218,6 +211,11 @@ void ClusterModel::Assign(ShardId shard, const Placement& placement) {
   }
   Count(shard, placement, true);
   state.placement = placement;
+}
+
+void ClusterModel::NoteArrived(ShardId shard) {
+  Shard& state = shards_[shard];
+  if (std::exchange(state.arriving, false)) --workers_[state.placement->owner().node].arriving;
 }
 
 void ClusterModel::Count(ShardId shard, const Placement& placement, bool add) {
@@ -299,17 +297,6 @@ bool ClusterModel::Overlaps(const Worker& node, const std::vector<Process>& back
     return CountOf(node.fellows, other.node) * kSpread >= in_common && other.node != replaced &&
            Of(other.node).staying();
   });
-}
-
-ClusterModel::StandbyQuota ClusterModel::QuotaOfStandbys(const Worker& owner) const {
-  const auto beside = standby_capacity_in_.find(ZoneKey(owner.process));
-  size_t parts = standby_capacity_ - (beside == standby_capacity_in_.end() ? 0 : beside->second);
-  if (parts == 0) parts = standby_capacity_ - StandbyCapacity(owner);  // They are all in its zone.
-  parts = std::clamp(parts, kPartsOfANode, standbys_ * kPartsOfANode);
-  const size_t owned = owner.shards(Duty::kOwner).size();
-  const size_t share = (owned * kPartsOfANode + parts - 1) / parts;
-  // A quarter more than the share, but no heir is to gain over a quarter where that can be helped.
-  return {share, std::max(share, std::min(share + (share + 3) / 4, owned / 4))};
 }
 
 double ClusterModel::AmpleRoom(Role role) const {

@@ -57,10 +57,9 @@ inline constexpr ptrdiff_t kFullLog = 3;
 // A backup shares its shards with about this many others, which all send at once when it is lost. More would cost
 // peers, and make more sets of machines fatal to lose together. See journal/spread.md.
 inline constexpr size_t kSpread = 8;
-// An owner's shards have about this many standbys among them, so that each takes over an eighth when it fails. Each is
-// a peer, and makes the log's batches smaller. See journal/standbys.md.
-inline constexpr size_t kStandbys = 8;
-inline constexpr size_t kStandbysBeforeUpgrade = 2;  // See features::kEightStandbys.
+// Among this many write nodes an heir takes over a third or more of a lost one's shards, so it should have their logs
+// already. Each then has the others as standbys. See journal/one-standby.md.
+inline constexpr size_t kFewWriters = 4;
 
 // kMember is a place in the log other than the owner's, and kMerger includes standing in.
 enum class Duty : uint8_t { kOwner, kMember, kMerger, kBackup };
@@ -74,8 +73,9 @@ struct Worker : Condition {
   // Its peers, with the shards that it has in common with each: where one of the two holds the files, and otherwise.
   Tally file_ties;
   Tally log_ties;
-  Tally standbys;  // Of the shards that it owns.
-  Tally fellows;   // The other backups of the shards that it backs up.
+  Tally standbys;       // Of the shards that it owns.
+  Tally fellows;        // The other backups of the shards that it backs up.
+  size_t arriving = 0;  // The shards that it has taken from other owners, and is still fetching or replaying.
 
   NodeId id() const { return process.node; }
   const std::set<ShardId>& shards(Duty duty) const { return duties[static_cast<size_t>(duty)]; }
@@ -114,6 +114,8 @@ class ClusterModel {
   bool SetCondition(const Condition& condition);
   void Forget(NodeId node);
   void Assign(ShardId shard, const Placement& placement);
+  // The shard's owner has replayed its log. See Worker::arriving.
+  void NoteArrived(ShardId shard);
   // Takes the mean size of a shard's deep files. Merges make that swing, so only its peaks are followed closely,
   // and a fall that is `lasting`.
   void NoteShardBytes(uint64_t bytes, bool lasting = false);
@@ -153,16 +155,10 @@ class ClusterModel {
   // Whether the backup has as many shards in common with one of `backups` as kSpread allows. Only those count that
   // stay, and are not `replaced`.
   bool Overlaps(const Worker& node, const std::vector<Process>& backups, NodeId replaced = {}) const;
-  // How many of an owner's shards may have one standby. The gap between the two keeps standbys from moving whenever the
-  // owner gains or loses a shard.
-  struct StandbyQuota {
-    size_t share = 0;  // A standby is given no more, unless that is more even.
-    size_t limit = 0;  // It is relieved of those beyond this.
-  };
-  StandbyQuota QuotaOfStandbys(const Worker& owner) const;
-  // How many standbys an owner should have.
-  size_t standbys() const { return standbys_; }
-  void SetStandbys(size_t count) { version_ += std::exchange(standbys_, count) != count ? 1 : 0; }
+  // Whether each owner is to have one standby for all its shards. Otherwise they are spread over several.
+  bool one_standby() const { return may_gather_standbys_ && Alive(Role::kWrite).size() > kFewWriters; }
+  // See features::kOneStandby.
+  void AllowOneStandby(bool allowed) { version_ += std::exchange(may_gather_standbys_, allowed) != allowed ? 1 : 0; }
   // How much of a duty the node should have, from 0 to 1, against the others of its role. Every share follows this.
   double Capacity(const Worker& node, Duty duty) const;
   // Whether its disk has room for one more shard's files.
@@ -212,6 +208,7 @@ class ClusterModel {
     uint64_t bytes = 0;          // Of one copy of them.
     std::vector<Process> tried;  // See FellShort.
     std::vector<NodeId> once_whole;
+    bool arriving = false;  // At its owner.
   };
 
   void Count(ShardId shard, const Placement& placement, bool add);
@@ -234,11 +231,8 @@ class ClusterModel {
   Listed listed_holders_;
   uint64_t version_ = 1;
   uint64_t shard_bytes_ = 0;
-  size_t standbys_ = kStandbys;
+  bool may_gather_standbys_ = true;
   std::map<uint64_t, size_t> zones_;  // The nodes that are alive in each.
-  // Of the write nodes that could become standbys, in all and in each zone. See StandbyCapacity.
-  size_t standby_capacity_ = 0;
-  std::map<uint64_t, size_t> standby_capacity_in_;
   NodeTable<Worker> workers_;
   std::array<std::vector<const Worker*>, 3> alive_;
   std::vector<Shard> shards_;

@@ -7,6 +7,7 @@
 
 #include "control/placement/balance.h"
 #include "control/placement/staffing.h"
+#include "control/placement/succession.h"
 
 namespace tercet::control {
 namespace {
@@ -63,15 +64,15 @@ size_t Around(size_t centre, size_t turn, size_t size, bool mirrored = false) {
   return (centre + ((turn % 2 == 1) != mirrored ? distance : size - distance)) % size;
 }
 
-// Up to `count` standbys for an owner, none of which displaces the voter of `draft`. The other domains take turns, so
-// that they share the shards of a lost one. Within each, those nearest to the owner's own rank come first. So owners
-// back each other, and a standby is no further peer.
+// Up to `count` standbys for an owner, none of which displaces the voter of `draft`. The other domains take turns, from
+// the next one on. Within each, those nearest to the owner's own rank come first, so that all nodes get as many.
+// Single standbys form rings, and every other ring runs backward. So a new node fits into one whatever its zone.
 std::vector<Process> StandbysFor(const Domains& domains, size_t home, size_t rank, const Placement& draft,
                                  size_t count) {
   std::vector<Process> standbys;
   for (size_t step = 0, seen = 1; std::exchange(seen, 0) > 0; ++step) {
     for (size_t turn = 1; turn < domains.size(); ++turn) {
-      const size_t other = Around(home, turn, domains.size());
+      const size_t other = Around(home, turn, domains.size(), count == 1 && rank % 2 == 1);
       const std::vector<Process>& nodes = domains[other];
       if (step >= nodes.size()) continue;
       ++seen;
@@ -114,7 +115,7 @@ std::vector<Placement> Drafts(const ClusterModel& model) {
     for (size_t copy = 1; copy <= model.backup_copies(); ++copy)
       backups.Seat(draft.backups, shard, turns - copy, turns);
   }
-  if (!drafts.empty()) SeatStandbys(writers, model.standbys(), drafts);
+  if (!drafts.empty()) SeatStandbys(writers, StandbysOfAnOwner(model), drafts);
   return drafts;
 }
 

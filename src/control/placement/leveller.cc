@@ -23,8 +23,8 @@ constexpr double kOverlap = 3;      // More than a new owner and a new merger.
 constexpr double kBesideBackup = 4;
 constexpr double kAnotherMove = 8;
 constexpr double kChangesAnyway = 2;  // The move costs no epoch of its own.
-// The least gain for which an owner or a standby moves for the sake of peers alone. So the last few shards of a batch
-// follow the rest, but the batches that heirs have taken over stay.
+// The least gain for which an owner moves for the sake of peers alone. So the last few shards of a batch follow the
+// rest, but the batches that heirs have taken over stay.
 constexpr double kWorthGathering = 0.5;
 
 }  // namespace
@@ -209,11 +209,11 @@ bool Leveller::MayGather(const Option& option) const {
   const auto& [shard, from, to] = option;
   const Harm harm = HarmOf(option);
   if (HoldsFiles(duty_)) return harm == Harm::kBringsBackFiles && Helps(1, *from, *to);
-  return harm != Harm::kLeavesBand && (duty_ == Duty::kMember || Helps(Weight(shard), *from, *to));
+  return harm != Harm::kLeavesBand && Helps(Weight(shard), *from, *to);
 }
 
 void Leveller::Gather() {
-  if (few()) return;
+  if (few() || duty_ == Duty::kMember) return;
   for (auto& [id, from] : nodes_) {
     for (const ShardId shard : std::set(from.worker->shards(duty_))) {
       if (!round_.full() && round_.Ready(shard, duty_)) Gather(shard, from);

@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "control/placement/band.h"
+#include "control/placement/succession.h"
 #include "control/placement/ties.h"
 
 namespace tercet::control {
@@ -20,8 +21,8 @@ struct Vacancy {
 };
 
 // The best node that is up for a vacancy, or null. After the least penalty, it prefers a node in good order, one that
-// may still have the files, one that is below its share, keeps copies spread and has the fewest new peers to gain, and
-// then the least loaded for its capacity.
+// may still have the files or that the rules of succession favour, one that is below its share, keeps copies spread and
+// has the fewest new peers to gain, and then the least loaded for its capacity.
 template <class Judge>
 const Worker* Pick(const ClusterModel& model, const Vacancy& vacancy, Judge judge) {
   const std::vector<const Worker*>& nodes = model.Alive(vacancy.role);
@@ -33,12 +34,12 @@ const Worker* Pick(const ClusterModel& model, const Vacancy& vacancy, Judge judg
   Partners partners = placement ? PartnersOf(*placement, vacancy.duty) : Partners();
   if (vacancy.duty != Duty::kOwner && placement) partners.front() = vacancy.owner;
   const bool standby = vacancy.role == Role::kWrite && vacancy.duty == Duty::kMember;
-  const size_t standby_share = standby ? model.QuotaOfStandbys(owner).share : 0;
+  const bool heir = vacancy.duty == Duty::kOwner && placement;
   // Ties go to the next node after the owner, so that owners form a ring and not a crowd.
   const size_t start = std::ranges::upper_bound(nodes, vacancy.owner, {}, &Worker::id) - nodes.begin();
 
   const Worker* best = nullptr;
-  std::tuple<int, size_t, bool, size_t, bool, bool, double, double> best_rank;
+  std::tuple<int, size_t, bool, Claim, bool, int, double, double> best_rank;
   for (size_t i = start; i < start + nodes.size(); ++i) {
     const Worker& node = *nodes[i < nodes.size() ? i : i - nodes.size()];
     const Penalty penalty = node.presence == Presence::kUp ? Penalty(judge(node)) : std::nullopt;
@@ -48,11 +49,12 @@ const Worker* Pick(const ClusterModel& model, const Vacancy& vacancy, Judge judg
     const bool unfit = capacity == 0 || (HoldsFiles(vacancy.duty) && !model.HasSpaceNow(node, vacancy.shard));
     const size_t trouble = node.unreachable.size() + (node.shaky ? 1 : 0) + (unfit ? 2 : 0);
     const bool has_files = HoldsFiles(vacancy.duty) && model.OnceHeld(vacancy.shard, node.id());
-    const size_t overuse = standby ? std::max<size_t>(owner.BackedBy(node.id()) + 1, standby_share) : 0;
+    const Claim claim = standby ? ClaimToStandBy(model, owner, node) : heir ? ClaimToInherit(model, node) : Claim();
     const bool overlaps = vacancy.duty == Duty::kBackup && placement && model.Overlaps(node, placement->backups);
     const bool full =
         unfit || load >= BandAround(places * capacity / capacities, vacancy.role, vacancy.duty, nodes.size()).high;
-    const std::tuple rank(*penalty, trouble, !has_files, overuse, full, !full && overlaps,
+    const int misfit = full ? 0 : heir ? MisfitAsHeir(model, *placement, node) : static_cast<int>(overlaps);
+    const std::tuple rank(*penalty, trouble, !has_files, claim, full, misfit,
                           full ? 0 : TieCost(node, vacancy.duty, partners), Pressure(load + 1, capacity));
     if (best == nullptr || rank < best_rank) {
       best = &node;

@@ -6,25 +6,9 @@
 #include "control/placement/leveller.h"
 #include "control/placement/repair.h"
 #include "control/placement/staffing.h"
+#include "control/placement/standbys.h"
 
 namespace tercet::control {
-namespace {
-
-// Gives shards another standby where one would take over too many of an owner's.
-void SplitStandbys(Round& round) {
-  const ClusterModel& model = round.model();
-  for (const bool changes_anyway : {true, false}) {
-    for (ShardId shard = 0; shard < model.shard_count() && !round.full(); ++shard) {
-      if (!round.Ready(shard, Duty::kMember) || round.Changes(shard) != changes_anyway) continue;
-      const Worker& owner = round.OwnerOf(shard);
-      const Worker& standby = model.Of(round.PlacementOf(shard).members[1].node);
-      if (standby.role == Role::kWrite && owner.BackedBy(standby.id()) > model.QuotaOfStandbys(owner).limit)
-        round.PassOn(shard, Duty::kMember, standby, [](const Worker&) { return Penalty(0); });
-    }
-  }
-}
-
-}  // namespace
 
 bool AwaitsDrain(const ClusterModel& model, const Placement& placement) {
   return std::ranges::any_of(placement.members, [&model](const Process& member) {
@@ -47,11 +31,10 @@ Plan::Plan(const ClusterModel& model, std::vector<Readiness> readiness, const st
   };
   bool owners_level = false;
   settle([&] { owners_level = Leveller(round, Role::kWrite, Duty::kOwner, weights).Level(); });
-  if (owners_level) {
-    settle([&] {
-      SplitStandbys(round);
-      Leveller(round, Role::kWrite, Duty::kMember, {}).Level();
-    });
+  if (owners_level && draft.one_standby()) {
+    settle([&] { GatherStandbys(round); });
+  } else if (owners_level) {
+    settle([&] { Leveller(round, Role::kWrite, Duty::kMember, {}).Level(); });
   }
   for (const ShardId shard : round.moved()) {
     const std::vector<Process>& members = round.PlacementOf(shard).members;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "control/placement/staffing.h"
+#include "control/placement/succession.h"
 
 namespace tercet::control {
 namespace {
@@ -72,17 +73,14 @@ bool Round::Suits(const Move& move) const {
     case Duty::kOwner:
       return true;
     case Duty::kMember: {
-      const Worker& owner = OwnerOf(move.shard);
       const auto in_the_way = [&](const Process& member) {
         // Where zones are too few, members share one already.
         const bool clashes = member.machine == machine || (SameZone(member, to) && !SameZone(to, move.from->process));
         return member != move.from->process && clashes &&
                (!placement.HasBackup(member) || DisplacesVoter(placement, to));
       };
-      // So no move makes the excess over the share less even, and moves that spread it end.
-      const size_t backed = owner.BackedBy(move.to->id());
-      return (backed + 1 < owner.BackedBy(move.from->id()) || backed < model_.QuotaOfStandbys(owner).share) &&
-             std::ranges::none_of(placement.members, in_the_way);
+      return std::ranges::none_of(placement.members, in_the_way) &&
+             (model_.one_standby() || KeepsStandbysSpread(model_, OwnerOf(move.shard), *move.from, *move.to));
     }
     case Duty::kMerger:
       // Where every zone has a backup, a merger can only move to one's side, which then moves in its turn.

@@ -381,11 +381,17 @@ class Staffing {
     const auto sound = [&](const Worker& node) { return node.staying() && owner_.Reaches(node.id()) && test(node); };
     const auto fits = [&](const Worker& node) { return Fits(node) && test(node); };
     const auto listed = [this](const Worker& node) { return next_.HasBackup(node.process); };
+    const auto seat_standby = [&](const auto& suits) {
+      if (Enlisted(Role::kWrite)) return;
+      if (KeepMember([&](const Worker& node) { return node.role == Role::kWrite && sound(node) && suits(node); }))
+        return;
+      AddMember(Role::kWrite, [&](const Worker& node) { return fits(node) && !node.shaky && suits(node); });
+    };
 
-    if (!Enlisted(Role::kWrite) &&
-        !KeepMember([&](const Worker& node) { return node.role == Role::kWrite && sound(node); })) {
-      AddMember(Role::kWrite, [&](const Worker& node) { return fits(node) && !node.shaky; });
-    }
+    // A standby that took the zone of the voting backup would need a second one beside it.
+    if (model_.one_standby() && apart_ == Apart::kZones)
+      seat_standby([this](const Worker& node) { return !DisplacesVoter(next_, node.process); });
+    seat_standby([](const Worker&) { return true; });
     if (!Enlisted(Role::kBackup) && !KeepMember([&](const Worker& node) { return listed(node) && sound(node); })) {
       AddMember(Role::kBackup, [&](const Worker& node) { return listed(node) && fits(node) && !node.shaky; });
     }
@@ -437,8 +443,8 @@ std::optional<Placement> Staff(const ClusterModel& model, ShardId shard, const P
   return Staffing(model, shard, old, owner).Run();
 }
 
-bool DisplacesVoter(const Placement& placement, const Process& member) {
-  const auto can_vote = [&](const Process& backup) { return !SameZone(backup, placement.owner()); };
+bool DisplacesVoter(const Placement& placement, const Process& owner, const Process& member) {
+  const auto can_vote = [&](const Process& backup) { return !SameZone(backup, owner); };
   return std::ranges::any_of(placement.backups, can_vote) &&
          std::ranges::none_of(placement.backups,
                               [&](const Process& backup) { return can_vote(backup) && !SameZone(backup, member); });

@@ -11,8 +11,11 @@ namespace tercet::control {
 // that it needs.
 std::optional<Placement> Staff(const ClusterModel& model, ShardId shard, const Placement& old, const Worker& owner);
 
-// Whether `member` is in the zone of the only backup that could vote.
-bool DisplacesVoter(const Placement& placement, const Process& member);
+// Whether `member` is in the zone of the only backup that could vote under `owner`.
+bool DisplacesVoter(const Placement& placement, const Process& owner, const Process& member);
+inline bool DisplacesVoter(const Placement& placement, const Process& member) {
+  return DisplacesVoter(placement, placement.owner(), member);
+}
 
 // How much `holder` would have in common with the merger and the backups, in place of `replaced`. It is 0 in a zone of
 // its own, and the most on the machine of another.
