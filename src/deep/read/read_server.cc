@@ -108,7 +108,10 @@ ReadServer::ReadServer(Runtime& runtime, Peers& peers, RemoteReader& remote, Dur
       queries_(runtime, runtime.Fitted(kQueryBudget), Overloaded()),
       small_(runtime, runtime.Fitted(kSmallBudget), Overloaded()),
       large_(runtime, runtime.Fitted(kLargeBudget), Overloaded()),
-      cold_(runtime) {
+      cold_(runtime),
+      own_reads_(
+          runtime, std::min(kAskOthersAfter, timeout / 2),
+          [this](const std::shared_ptr<OwnRead>& read, Instant added) { OnSlow(read, runtime_.Now() - added); }) {
   peers.Serve<DeepQueries>(life_.Bind([this](const Process& from, DeepQueries message, Responder<DeepQueries> respond) {
     if (message.queries.size() > DeepQueries::kMaxQueries) {
       respond(Fail(Code::kInvalid, "too many queries in one message"));
@@ -327,13 +330,17 @@ void ReadServer::Read(DeepQuery query, AnswerCallback done) {
     read->error_of_others ? read->Finish(Fail(*read->error_of_others)) : AskOthers(read);
   });
   if (!read->reading) return;
-  const Duration wait = std::min(kAskOthersAfter + TimeToRead(read->query.query), timeout_ / 2);
-  runtime_.After(wait, life_.Bind([this, read, wait] {
-    if (!read->reading) return;
-    AskOthers(read);
-    runtime_.After(timeout_ - wait, life_.Bind([read] {
-      if (read->reading) read->Finish(Fail(Code::kOverloaded, "the disk is slow, and no other node has answered"));
-    }));
+  const Duration reading = TimeToRead(read->query.query);
+  if (reading == Duration()) return own_reads_.Add(read);
+  const Duration wait = std::min(kAskOthersAfter + reading, timeout_ / 2);
+  runtime_.After(wait, life_.Bind([this, read, wait] { OnSlow(read, wait); }));
+}
+
+void ReadServer::OnSlow(const std::shared_ptr<OwnRead>& read, Duration waited) {
+  if (!read->reading) return;
+  AskOthers(read);
+  runtime_.After(timeout_ - std::min(waited, timeout_), life_.Bind([read] {
+    if (read->reading) read->Finish(Fail(Code::kOverloaded, "the disk is slow, and no other node has answered"));
   }));
 }
 

@@ -9,6 +9,7 @@
 #include "deep/read/cold_reads.h"
 #include "deep/read/key_batch.h"
 #include "deep/read/remote_reader.h"
+#include "deep/read/watchlist.h"
 #include "runtime/byte_budget.h"
 
 namespace tercet::deep {
@@ -53,6 +54,7 @@ class ReadServer {
   void Conclude(const std::shared_ptr<Request>& request);
   bool Backlogged(const Request& request, uint64_t reply_bytes);
   void Reply(Request& request, Result<std::vector<DeepAnswer>> reply);
+  void OnSlow(const std::shared_ptr<OwnRead>& read, Duration waited);
   void AskOthers(const std::shared_ptr<OwnRead>& read);
 
   Runtime& runtime_;
@@ -68,6 +70,7 @@ class ReadServer {
   size_t long_ranges_ = 0;  // That have been tried in this turn of the loop.
   uint64_t answered_bytes_ = 0;
   ColdReads cold_;
+  Watchlist<OwnRead> own_reads_;  // The small ones.
   Lifetime life_;
 };
 

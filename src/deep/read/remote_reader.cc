@@ -61,7 +61,13 @@ Duration TimeToRead(const Query& query) {
 }
 
 RemoteReader::RemoteReader(Runtime& runtime, Peers& peers, const ClusterMap& map, Duration timeout)
-    : runtime_(runtime), peers_(peers), map_(map), timeout_(timeout), flush_(runtime, [this] {
+    : runtime_(runtime),
+      peers_(peers),
+      map_(map),
+      timeout_(timeout),
+      unanswered_(runtime, kHedgeAfter,
+                  [this](std::shared_ptr<Batch> batch, Instant sent_at) { HedgeIfDue(std::move(batch), sent_at); }),
+      flush_(runtime, [this] {
         for (auto& [node, batch] : std::exchange(unsent_, {})) Send(node, std::move(batch));
         for (const auto& [node, target] : targets_) {
           if (!target.unsent_keys.askers.empty()) SendKeys(node);
@@ -378,9 +384,10 @@ void RemoteReader::Send(NodeId node, Batch batch) {
 }
 
 void RemoteReader::Watch(NodeId node, Duration reading, std::shared_ptr<Batch> batch) {
-  if (runtime_.Chaos("deep.hedge_at_once"))
-    return runtime_.After(0ms, life_.Bind([this, node, batch] { Hedge(node, *batch); }));
-  HedgeAfter(kHedgeAfter + reading, node, runtime_.Now() + reading, std::move(batch));
+  batch->node = node;
+  if (runtime_.Chaos("deep.hedge_at_once")) return runtime_.After(0ms, life_.Bind([this, batch] { Hedge(*batch); }));
+  if (reading == Duration()) return unanswered_.Add(batch);
+  HedgeAfter(kHedgeAfter + reading, runtime_.Now() + reading, std::move(batch));
 }
 
 void RemoteReader::OnReply(NodeId node, const Batch& batch, Instant sent_at, Result<std::vector<DeepAnswer>> answers) {
@@ -421,24 +428,27 @@ void RemoteReader::OnReply(NodeId node, const Batch& batch, Instant sent_at, Res
   }
 }
 
-void RemoteReader::HedgeAfter(Duration wait, NodeId node, Instant sent_at, std::shared_ptr<Batch> batch) {
-  runtime_.After(wait, life_.Bind([this, node, sent_at, batch = std::move(batch)] {
-    if (batch->work == 0) return;
-    const Instant due = std::min(targets_[node].pace.answered_at() + kHedgeAfter, sent_at + kHedgeBusyAfter);
-    const Duration left = due - runtime_.Now();
-    if (left > Duration::zero()) return HedgeAfter(left, node, sent_at, batch);
-    // While no read may be repeated, a flat batch would only cost more as queries.
-    const Instant now = runtime_.Now();
-    if (!batch->askers.empty() && now < sent_at + kAskAgainAfter && !peers_.Suspected(node) && !repeats_.Allows(now)) {
-      targets_[node].slow_until = now + kAvoidSlowFor;
-      return HedgeAfter(kRoundPause, node, sent_at, batch);
-    }
-    Hedge(node, *batch);
-  }));
+void RemoteReader::HedgeAfter(Duration wait, Instant sent_at, std::shared_ptr<Batch> batch) {
+  runtime_.After(wait, life_.Bind([this, sent_at, batch = std::move(batch)] { HedgeIfDue(batch, sent_at); }));
 }
 
-void RemoteReader::Hedge(NodeId node, Batch& batch) {
+void RemoteReader::HedgeIfDue(std::shared_ptr<Batch> batch, Instant sent_at) {
+  if (batch->work == 0) return;
+  const NodeId node = batch->node;
+  const Instant now = runtime_.Now();
+  const Instant due = std::min(targets_[node].pace.answered_at() + kHedgeAfter, sent_at + kHedgeBusyAfter);
+  if (due > now) return HedgeAfter(due - now, sent_at, std::move(batch));
+  // While no read may be repeated, a flat batch would only cost more as queries.
+  if (!batch->askers.empty() && now < sent_at + kAskAgainAfter && !peers_.Suspected(node) && !repeats_.Allows(now)) {
+    targets_[node].slow_until = now + kAvoidSlowFor;
+    return HedgeAfter(kRoundPause, sent_at, std::move(batch));
+  }
+  Hedge(*batch);
+}
+
+void RemoteReader::Hedge(Batch& batch) {
   if (batch.work == 0) return;
+  const NodeId node = batch.node;
   Unflatten(batch);
   runtime_.Count("deep.reads_hedged");
   targets_[node].slow_until = runtime_.Now() + kAvoidSlowFor;

@@ -11,6 +11,7 @@
 #include "deep/common/messages.h"
 #include "deep/read/ask_limits.h"
 #include "deep/read/key_batch.h"
+#include "deep/read/watchlist.h"
 #include "peer/peers.h"
 #include "runtime/schedule.h"
 
@@ -72,6 +73,7 @@ class RemoteReader {
     std::vector<KeyAsker*> askers;
     uint64_t first_id = 0;
     Instant began;
+    NodeId node{};  // Once it is sent.
   };
 
   struct Target {
@@ -105,8 +107,9 @@ class RemoteReader {
   void OnStates(NodeId node, Batch batch, Result<DeepKeys::Reply> reply);
   void OnReply(NodeId node, const Batch& batch, Instant sent_at, Result<std::vector<DeepAnswer>> answers);
   void Watch(NodeId node, Duration reading, std::shared_ptr<Batch> batch);
-  void HedgeAfter(Duration wait, NodeId node, Instant sent_at, std::shared_ptr<Batch> batch);
-  void Hedge(NodeId node, Batch& batch);
+  void HedgeAfter(Duration wait, Instant sent_at, std::shared_ptr<Batch> batch);
+  void HedgeIfDue(std::shared_ptr<Batch> batch, Instant sent_at);
+  void Hedge(Batch& batch);
   // So that a scan can go on with any of them. `server` has just answered a step from its tree at `position`.
   void HaveOthersKeepTree(const DeepQuery& step, NodeId server, LogIndex position);
   bool AnotherMayKeepTree(const Pending& read, NodeId asked);
@@ -126,6 +129,7 @@ class RemoteReader {
   bool round_scheduled_ = false;
   size_t pending_count_ = 0;
   uint64_t last_id_ = 0;
+  Watchlist<Batch> unanswered_;
   Deferred flush_;
   Lifetime life_;
 };
