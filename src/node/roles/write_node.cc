@@ -87,10 +87,16 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
                  clock_check_, step_back_check_,
                  fences_,      [this](ShardId shard) { OnProgress(shard); }},
         stage_(context_, *this),
-        unhurried_(node.runtime, [this] { logs_.read_index().LetEchoesWait(); }),
+        unhurried_(node.runtime,
+                   [this] {
+                     logs_.read_index().LetEchoesWait();
+                     context_.reads.ConfirmGathered();
+                   }),
         advance_(node.runtime, [this] { AdvanceQueues(); }),
         ticker_(node.runtime, kTick, [this] { Tick(); }),
         period_(node.runtime, kPeriod, [this] { traffic_.EndPeriod(kPeriod); }) {
+    context_.reads.SetGathering({.due = [](Instant began) { return began + kFarBeat / 8; },
+                                 .begin_reads = [this] { return unhurried_.BeginFirstKeys(); }});
     node.peers.Serve<LogTime>(life_.Bind([this](const Process&, const LogTime& ask, Responder<LogTime> respond) {
       if (OwnedShard* owned = Route(ask.shard)) return owned->LogTime(ask.deadlines(), std::move(respond));
       respond(Fail(NotHere()));
@@ -170,10 +176,11 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
   void Read(ShardId shard, Query query, const ReadMode& mode, AnswerCallback done) override {
     if (mode.through_owner) return coordinator_.ReadThroughOwner(shard, std::move(query), std::move(done));
     if (WaitsForFlush(mode)) {
-      return unhurried_.Add(node_.map(), kCommonBeat,
-                            [this, shard, query = std::move(query), done = std::move(done)]() mutable {
-                              Read(shard, std::move(query), {}, std::move(done));
-                            });
+      const bool scans = query.range.has_value();
+      auto begin = [this, shard, query = std::move(query), done = std::move(done)]() mutable {
+        Read(shard, std::move(query), {}, std::move(done));
+      };
+      return unhurried_.Add(node_.map(), kCommonBeat, std::move(begin), scans);
     }
     // A query with steps is one of the many that a walk makes.
     const ScanPace::Line line = query.step ? ScanPace::Line::kBegun : ScanPace::Line::kNew;

@@ -12,6 +12,7 @@ namespace {
 constexpr uint64_t kGroupRoom = 2 * kSmallRoom;
 // Likewise from the deep levels, in equal shares. Else a pipeline would fetch far more than its client has room for.
 constexpr uint64_t kGroupDeepRoom = 4 * kSmallRoom;
+constexpr size_t kWorthABatch = 64;  // Lookups.
 constexpr size_t kRecordsAhead = 4;  // To prefetch.
 constexpr size_t kKeptRecords = 256;
 constexpr Duration kTrimEvery = 1s;
@@ -78,14 +79,15 @@ void ReadStage::Add(Shard& shard, ReadQueue::Read read, AnswerCallback done) {
   SeekIfFull();
 }
 
-void ReadStage::LookUp(Shard& shard, Query query, LogIndex commit, AnswerCallback done) {
-  Enter(shard, {std::move(query), Deadline(), commit, true}, std::move(done));
+void ReadStage::LookUp(Shard& shard, Query query, LogIndex commit, bool can_wait, AnswerCallback done) {
+  Enter(shard, {std::move(query), Deadline(), commit, true}, std::move(done), can_wait);
 }
 
-void ReadStage::Enter(Shard& shard, ReadQueue::Read&& read, AnswerCallback done) {
+void ReadStage::Enter(Shard& shard, ReadQueue::Read&& read, AnswerCallback done, bool can_wait) {
   if (!FitsStage(read.query)) return shard.read_queue().Add(std::move(read), std::move(done));
   StagedRead& added = NewRead(shard, read.deadline, read.position);
   added.SetQuery(std::move(read.query), read.as_logged, std::move(done));
+  added.can_wait = can_wait;
   Begin(added);
 }
 
@@ -105,7 +107,13 @@ void ReadStage::SeekIfFull() {
 
 void ReadStage::Flush() {
   Seek();
-  for (Round& round : std::exchange(rounds_, {})) {
+  AskForEchoes(std::exchange(rounds_, {}));
+}
+
+void ReadStage::ConfirmGathered() { AskForEchoes(std::exchange(gathered_rounds_, {})); }
+
+void ReadStage::AskForEchoes(std::vector<Round> rounds) {
+  for (Round& round : rounds) {
     read_index_->AwaitForAll(round.partner, [reads = std::move(round.reads)](const ReadIndex::Echo* echo) {
       bool leased = false;
       for (size_t i = 0; i < reads.size(); ++i) {
@@ -149,8 +157,32 @@ std::span<StagedRead* const> ReadStage::SeekGroup(std::span<StagedRead* const> r
   }
   for (const auto& [read, top] : members) top != nullptr ? read->GoOn() : read->StartAgain();
   if (!askers_.empty()) ask_deep_(askers_);
+  if (!askers_.empty() || gathered_.size() >= kWorthABatch) SendGathered();
   askers_.clear();
+  if (!gathered_.empty() && !std::exchange(gathers_, true)) AwaitCompany(runtime_.Now());
   return reads;
+}
+
+void ReadStage::AwaitCompany(Instant began) {
+  const Duration left = gathering_.due(began) - runtime_.Now();
+  runtime_.After(std::max(left, Duration()), gathering_wait_.Bind([this, began] {
+    gathering_.due(began) > runtime_.Now() ? AwaitCompany(began) : EndGathering();
+  }));
+}
+
+void ReadStage::EndGathering() {
+  Flush();
+  if (gathering_.begin_reads()) {
+    Seek();
+    std::ranges::move(rounds_, std::back_inserter(gathered_rounds_));
+    rounds_.clear();
+  }
+  SendGathered();
+}
+
+void ReadStage::SendGathered() {
+  if (std::exchange(gathers_, false)) gathering_wait_.Reset();
+  if (!gathered_.empty()) ask_deep_(std::exchange(gathered_, {}));
 }
 
 void ReadStage::Confirm(StagedRead& read) {

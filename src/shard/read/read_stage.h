@@ -17,6 +17,10 @@ class StagedRead;
 // has only one or two in a turn of the loop, which is too few to share any cost. So a turn's reads are sought in memory
 // together, what is left goes to each holder as one flat batch, and one echo from each partner confirms them all.
 //
+// On far links that is still a batch for each key, since a round's writes arrive in many turns. So lookups that can
+// wait are gathered for longer, and take along the keys of reads that wait for the flush. See
+// journal/gathered-lookups.md.
+//
 // An owner reads while it awaits the confirmation. A backup gets that first, since it says how far to apply the log.
 //
 // The invariant of ReadQueue holds here too. All keys of a read are sought at one position, and the deep levels are
@@ -40,11 +44,18 @@ class ReadStage {
   // A backup's answers before it returns.
   using AskDeep = Callback<std::span<deep::KeyAsker* const>>;
 
+  struct Gathering {
+    Function<Instant(Instant began)> due;  // It is asked again then.
+    Function<bool()> begin_reads;          // If it has begun any, ConfirmGathered must follow.
+  };
+
   // A read may take `timeout`, which outlives this. `read_index` is null on a backup.
   ReadStage(Runtime& runtime, const Duration& timeout, Tops& tops, ReadMemory& memory, ReadIndex* read_index,
             AskDeep ask_deep);
   ~ReadStage();
 
+  // Call it before any lookup can wait.
+  void SetGathering(Gathering gathering) { gathering_ = std::move(gathering); }
   // For a read that arrives now. The clock is read once for a group.
   Instant Deadline();
   // As Backend::Get. `position` is as in ReadQueue::Read.
@@ -53,7 +64,8 @@ class ReadStage {
   // As ReadQueue::Add, which gets ranges and large reads at once. Like Get, it may answer earlier reads of any shard.
   void Add(Shard& shard, ReadQueue::Read read, AnswerCallback done);
   // For a conditional write, which needs no confirmation. It answers no other read.
-  void LookUp(Shard& shard, Query query, LogIndex commit, AnswerCallback done);
+  void LookUp(Shard& shard, Query query, LogIndex commit, bool can_wait, AnswerCallback done);
+  void ConfirmGathered();
   // Does now what would wait for the end of the turn.
   void Flush();
 
@@ -66,7 +78,7 @@ class ReadStage {
   };
 
   StagedRead& NewRead(Shard& shard, Instant deadline, const std::optional<LogIndex>& position);
-  void Enter(Shard& shard, ReadQueue::Read&& read, AnswerCallback done);
+  void Enter(Shard& shard, ReadQueue::Read&& read, AnswerCallback done, bool can_wait = false);
   void Begin(StagedRead& read);
   void Stage(StagedRead& read);
   // A full group is sought at once, while its records are in the processor's cache.
@@ -74,7 +86,11 @@ class ReadStage {
   void Seek();
   // Takes as many of the first as make one group, and returns the rest.
   std::span<StagedRead* const> SeekGroup(std::span<StagedRead* const> reads);
+  void AwaitCompany(Instant began);
+  void EndGathering();
+  void SendGathered();
   void Confirm(StagedRead& read);
+  void AskForEchoes(std::vector<Round> rounds);
 
   Runtime& runtime_;
   const Duration& timeout_;
@@ -93,8 +109,13 @@ class ReadStage {
   std::optional<Instant> deadline_;
   std::vector<deep::KeyAsker*> askers_;
   std::vector<Round> rounds_;
+  Gathering gathering_;
+  std::vector<deep::KeyAsker*> gathered_;
+  std::vector<Round> gathered_rounds_;
+  bool gathers_ = false;
   Deferred flush_;
   Ticker trim_;
+  Lifetime gathering_wait_;
 };
 
 }  // namespace tercet

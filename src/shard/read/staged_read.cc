@@ -29,7 +29,7 @@ void StagedRead::Reset(ReadStage::Shard& shard, Instant deadline, const std::opt
   keeps_position_ = confirmed_ || stage_.read_index_ == nullptr;
   progress_ = Progress::kStaged;
   expires_at_ = 0;
-  given_ = has_rows_ = false;
+  given_ = has_rows_ = can_wait = false;
 }
 
 void StagedRead::SetGet(std::string_view key, Ticket ticket) {
@@ -79,7 +79,7 @@ void StagedRead::GoOn() {
   if (progress_ == Progress::kStuck || HoldsTooMuchToWait()) return StartAgain();
   if (progress_ == Progress::kAsking) {
     awaits_deep_ = true;
-    stage_.askers_.push_back(this);
+    (can_wait ? stage_.gathered_ : stage_.askers_).push_back(this);
   }
   if (confirmed_) return Advance();
   awaits_confirmation_ = true;

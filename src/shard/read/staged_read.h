@@ -50,7 +50,8 @@ class alignas(kCacheLineBytes) StagedRead final : public deep::KeyAsker, public 
   void OnStates(std::string_view states) override;
   void OnAnswer(Result<Answer> answer) override;
 
-  bool spare = false;  // For the stage to mark those that it will delete.
+  bool spare : 1 = false;     // For the stage to mark those that it will delete.
+  bool can_wait : 1 = false;  // For company on its way to the deep levels.
 
  private:
   enum class Progress : uint8_t { kStaged, kStuck, kAsking, kAnswered, kEnded };

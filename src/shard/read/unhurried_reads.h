@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "cluster/cluster_map.h"
@@ -20,16 +21,23 @@ class UnhurriedReads {
       : runtime_(runtime), on_release_(std::move(on_release)), release_(runtime, [this] { BeginAll(); }) {}
 
   // `begin` runs at the next Release, or else at the next beat. Frames leave at the latest at each `beat_of_frames`.
-  void Add(const ClusterMap& map, Duration beat_of_frames, Task begin) {
+  void Add(const ClusterMap& map, Duration beat_of_frames, Task begin, bool scans = false) {
     const Duration beat = map.nodes.size() >= kNodesOfAWideCluster ? beat_of_frames : kFlushBeat;
     runtime_.Count("read.unhurried");
-    if (reads_.empty()) AtNextBeat(runtime_, beat, wait_.Bind([this] { Release(); }));
-    reads_.push_back(std::move(begin));
-    if (reads_.size() == kWorthPackets) Release();
+    if (added_++ == 0) AtNextBeat(runtime_, beat, wait_.Bind([this] { Release(); }));
+    (scans || !rest_.empty() ? rest_ : first_keys_).push_back(std::move(begin));
+    if (added_ == kWorthPackets) Release();
+  }
+  // Begins those before the first scan now, since reads keep their order. Returns whether there were any, in
+  // which case the release still follows.
+  bool BeginFirstKeys() {
+    const bool any = !first_keys_.empty();
+    Begin(first_keys_);
+    return any;
   }
   // Begins them later in this turn of the loop.
   void Release() {
-    if (!reads_.empty()) release_.Request();
+    if (added_ > 0) release_.Request();
   }
 
  private:
@@ -38,13 +46,21 @@ class UnhurriedReads {
 
   void BeginAll() {
     wait_.Reset();
+    added_ = 0;
     on_release_();
-    for (Task& begin : std::exchange(reads_, {})) begin();
+    auto rest = std::exchange(rest_, {});
+    Begin(first_keys_);
+    Begin(rest);
+  }
+  static void Begin(std::vector<Task>& reads) {
+    for (Task& begin : std::exchange(reads, {})) begin();
   }
 
   Runtime& runtime_;
   Task on_release_;
-  std::vector<Task> reads_;
+  std::vector<Task> first_keys_;
+  std::vector<Task> rest_;
+  size_t added_ = 0;  // Since the last release.
   Deferred release_;
   Lifetime wait_;
 };

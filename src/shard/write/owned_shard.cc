@@ -257,8 +257,8 @@ void OwnedShard::Tick() {
 
 Top* OwnedShard::CurrentTop() { return serving() && top_->applied() >= commit_ ? &top_->top() : nullptr; }
 
-void OwnedShard::LookUp(Query query, AnswerCallback done) {
-  context_.reads.LookUp(*this, std::move(query), commit_, std::move(done));
+void OwnedShard::LookUp(Query query, bool can_wait, AnswerCallback done) {
+  context_.reads.LookUp(*this, std::move(query), commit_, can_wait, std::move(done));
 }
 
 void OwnedShard::AskForConfirmation() {

@@ -102,7 +102,7 @@ class OwnedShard final : ReadStage::Shard, ReadQueue::Host, WriteQueue::Source {
   void OfferTop();
   void CountRead();
 
-  void LookUp(Query query, AnswerCallback done) override;
+  void LookUp(Query query, bool can_wait, AnswerCallback done) override;
   bool readable() { return log_.serving() != nullptr && serving() && !batches_.in_doubt(); }
   ShardId id() const override { return shard_; }
   Top* TopToRead(LogIndex /*position*/) override {

@@ -415,9 +415,10 @@ void WriteQueue::LookUp(PendingWrite& write) {
     for (size_t i = 0; i < write.key_count(); ++i)
       write.lookup->sought.push_back(sought_.Add(write.hash(i), {&write, i}));
   }
-  source_.LookUp(std::move(query), [this, &write, lookup = std::weak_ptr(write.lookup)](Result<Answer> answer) {
-    if (!lookup.expired()) OnLookedUp(write, std::move(answer));
-  });
+  source_.LookUp(std::move(query), (write.ticket & kAtFarBeat) != 0,
+                 [this, &write, lookup = std::weak_ptr(write.lookup)](Result<Answer> answer) {
+                   if (!lookup.expired()) OnLookedUp(write, std::move(answer));
+                 });
 }
 
 void WriteQueue::DropEndedRanges() {

@@ -25,8 +25,8 @@ class WriteQueue {
     virtual ~Source() = default;
     // Null unless it has applied all that has committed.
     virtual Top* CurrentTop() = 0;
-    // Reads at the commit position or later, or fails by a deadline.
-    virtual void LookUp(Query query, AnswerCallback done) = 0;
+    // Reads at the commit position or later, or fails by a deadline. One that `can_wait` does so for company.
+    virtual void LookUp(Query query, bool can_wait, AnswerCallback done) = 0;
   };
 
   WriteQueue(WriteContext& context, ShardId shard, Batches& batches, ShardClock& clock, Source& source);
