@@ -210,7 +210,8 @@ class Gateway::Impl final : Switchboard {
             .times = context_.mobility->times(),
             .pipelined = context_.pipelined,
             .memory_used = context_.MemoryUsed(),
-            .has_guests = context_.guests > 0};
+            .has_guests = context_.guests > 0,
+            .wide = context_.wide()};
   }
 
   void Balance() {

@@ -22,6 +22,7 @@ struct MovedConnection {
   uint64_t received = 0;
   WholeCall call;
   ClientPace pace;
+  ClientPools::Member pool;
   uint32_t shown_pace = 0;  // To the admission queue.
   bool bulk_load = false;
 };

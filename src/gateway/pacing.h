@@ -73,8 +73,9 @@ class ClientPace {
   static constexpr Duration kMemory = 1s;
 
   struct Input {
-    bool overlaps = false;  // The client has not sent it in answer to the replies to earlier calls.
-    bool ample = false;     // So large that the socket might have filled by the next round.
+    bool overlaps = false;   // The client has not sent it in answer to the replies to earlier calls.
+    bool of_a_pool = false;  // Likewise, for a connection that has never overlapped but is one of a pool.
+    bool ample = false;      // So large that the socket might have filled by the next round.
     uint64_t reads = 0;
     uint64_t writes = 0;
     Duration round{};  // The beat, if it was read in a round.
@@ -84,6 +85,12 @@ class ClientPace {
     if (input.overlaps && (input.writes == 0 || ++overlaps_ > kInputsToJudge)) overlaps_until_ = now + kMemory;
     if (input.overlaps || input.reads + input.writes > 1) pipelines_until_ = now + kMemory;
     if (input.writes > 0) writes_until_ = now + kMemory;
+    // A pool's callers do wait, and their writes must not.
+    if (writes_until_ != Instant()) {
+      pooled_until_ = {};
+    } else if (input.of_a_pool && input.reads > 0) {
+      pooled_until_ = now + kMemory;
+    }
     const uint64_t batch = kReadsOfABatch * std::max<uint64_t>(input.round / kFarBeat, 1);
     if (!input.ample && (input.reads < batch || input.reads <= input.writes)) return;
     // One batch may only be what piled up in a pause, such as behind a scan.
@@ -91,11 +98,11 @@ class ClientPace {
   }
 
   // Whether it can wait for rounds.
-  bool patient(Instant now) const { return now < overlaps_until_ && !eager(now); }
+  bool patient(Instant now) const { return now < std::max(overlaps_until_, pooled_until_) && !eager(now); }
   // Whether it sends batch upon batch.
   bool eager(Instant now) const { return now < eager_until_; }
   bool only_reads(Instant now) const { return now >= writes_until_; }
-  bool pipelines(Instant now) const { return now < pipelines_until_; }
+  bool pipelines(Instant now) const { return now < std::max(pipelines_until_, pooled_until_); }
 
  private:
   // After batch upon batch. It is short, since all of a thread's clients send batches while it catches up after a
@@ -109,6 +116,7 @@ class ClientPace {
 
   uint64_t overlaps_ = 0;
   Instant overlaps_until_;
+  Instant pooled_until_;
   Instant pipelines_until_;
   Instant writes_until_;
   Instant batch_at_;

@@ -83,8 +83,8 @@ class Session final : StreamHandler {
   bool ReadsAhead() const;
   void BeginPipeline();
   void JudgeLoad();
-  // Whether the present input shows a client that does not wait for each reply. `round` is as in ClientPace::Input.
-  bool KeepsOwnPace(Duration round) const;
+  // What the present input shows of the client before it is parsed. It has so many new `bytes`.
+  ClientPace::Input Sight(uint64_t bytes, Duration round) const;
   void NotePace(const ClientPace::Input& seen);
   void JoinOrLeaveRounds();
   void Resume();
@@ -136,6 +136,7 @@ class Session final : StreamHandler {
   uint64_t dropped_ = 0;  // Those that have yet to get their error.
 
   ClientPace pace_;
+  ClientPools::Member pool_;
   RoundMembership rounds_;
   Instant replied_at_;
   const size_t ample_input_;  // As in ClientPace.

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "base/units.h"
+#include "gateway/client_pools.h"
 #include "gateway/cursors.h"
 #include "gateway/node_addresses.h"
 #include "gateway/positions.h"
@@ -55,6 +56,7 @@ struct Shared {
   Cursors cursors{id};
   NodeAddresses node_addresses;
   ThreadLoads thread_loads;
+  ClientPools client_pools;
   std::shared_ptr<SenderQuarantine> fences =
       std::make_shared<SenderQuarantine>();  // These two are set before any thread starts.
   std::shared_ptr<SocketInspector> socket_inspector = std::make_shared<SocketInspector>();

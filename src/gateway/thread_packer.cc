@@ -16,6 +16,8 @@ constexpr double kMostPackedLoad = 0.75;
 // From a quarter of its memory on, a thread begins to give its clients shallower pipelines.
 constexpr double kWeightOfMemory = 4;
 constexpr double kLeastRequestsPerSecond = 500;
+// Away from the stream, each would cost the nodes several packets.
+constexpr double kLeastFarRequestsPerSecond = 20;
 constexpr Duration kAveragedOver = 250ms;
 // The averages need this long to show a load that has just begun, and the next to show one that was just packed.
 constexpr Duration kSteadyFor = 1s;
@@ -46,7 +48,7 @@ ThreadPacker::Verdict ThreadPacker::Observe(const Sample& sample) {
   requests_per_second_ +=
       weight * (static_cast<double>(sample.pipelined - last.pipelined) / span.count() - requests_per_second_);
   loads_.of_thread[thread_].store(load_, std::memory_order_relaxed);
-  if (requests_per_second_ < kLeastRequestsPerSecond) quiet_at_ = now;
+  if (requests_per_second_ < (sample.wide ? kLeastFarRequestsPerSecond : kLeastRequestsPerSecond)) quiet_at_ = now;
 
   if (load < kFull) rested_at_ = now;
   if (load < kFull || (sample.times.running - last.times.running) / span < kLeastRunning) paused_at_ = now;

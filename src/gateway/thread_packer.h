@@ -38,6 +38,7 @@ class ThreadPacker {
     uint64_t pipelined = 0;  // The requests of connections that could be packed, since the start.
     double memory_used = 0;  // As a share of the thread's.
     bool has_guests = false;
+    bool wide = false;  // As in Context.
   };
   struct Verdict {
     enum class Kind : uint8_t { kStay, kPack, kSendGuestsHome };

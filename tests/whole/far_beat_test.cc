@@ -1,6 +1,7 @@
 // A stream that a gateway spreads over many far owners keeps a longer beat, and nothing else does.
 
 #include <algorithm>
+#include <deque>
 
 #include "whole/harness/gateway_script.h"
 
@@ -162,6 +163,45 @@ TEST_F(ReaderBesideAFarStream, IsServedAtOnceAgainWhenItsRepliesSetItsPace) {
   SendWithoutWaiting();
   ShareUnhurried(1200ms, {});
   EXPECT_EQ(ShareUnhurried(300ms, {}), 0);
+}
+
+// The reader is one of eight connections that were opened together.
+class PoolBesideAFarStream : public ReaderBesideAFarStream {
+ protected:
+  PoolBesideAFarStream() {
+    for (int i = 1; i < 8; ++i) others.emplace_back(cluster, gateway);
+    PutHostsApart();
+    WarmUp();
+  }
+
+  std::deque<PlainClient> others;
+};
+
+TEST_F(PoolBesideAFarStream, ItsThinReadersWaitForRoundsWhileItLasts) {
+  EXPECT_GT(ShareUnhurried(1s, 60ms), 0.8);
+  others.clear();
+  ShareUnhurried(1200ms, 60ms);
+  EXPECT_EQ(ShareUnhurried(500ms, 60ms), 0);
+}
+
+TEST_F(PoolBesideAFarStream, AConnectionThatHasWrittenIsServedAtOnce) {
+  ASSERT_EQ(reader.Call({"SET", "k", "v"}), "OK");
+  EXPECT_EQ(ShareUnhurried(2s, 60ms), 0);
+}
+
+TEST_F(PoolBesideAFarStream, AConnectionThatIsNeverIdleIsServedAtOnce) {
+  ShareUnhurried(1200ms, {});
+  EXPECT_EQ(ShareUnhurried(300ms, {}), 0);
+}
+
+TEST_F(PoolBesideAFarStream, AnOperatorWhoConnectsLaterIsServedAtOnce) {
+  PlainClient later(cluster, gateway);
+  for (int i = 0; i < 10; ++i) {
+    later.Send({"GET", "k"});
+    Stream(60ms);
+  }
+  EXPECT_EQ(later.replies_waiting(), 10U);
+  EXPECT_EQ(world.counter("read.unhurried"), 0U);
 }
 
 TEST_F(FarBeat, IsNotForNearOwners) {
