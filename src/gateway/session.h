@@ -84,7 +84,7 @@ class Session final : StreamHandler {
   void BeginPipeline();
   void JudgeLoad();
   // What the present input shows of the client before it is parsed. It has so many new `bytes`.
-  ClientPace::Input Sight(uint64_t bytes, Duration round) const;
+  ClientPace::Input Sight(uint64_t bytes, Duration round);
   void NotePace(const ClientPace::Input& seen);
   void JoinOrLeaveRounds();
   void Resume();
@@ -138,7 +138,8 @@ class Session final : StreamHandler {
   ClientPace pace_;
   ClientPools::Member pool_;
   RoundMembership rounds_;
-  Instant replied_at_;
+  Instant replied_at_ = context_.now;
+  Duration pause_{};          // From its last reply to its latest input.
   const size_t ample_input_;  // As in ClientPace.
   WholeCall call_;
   uint64_t sought_ = 0;  // The replies for which proof was last sought.

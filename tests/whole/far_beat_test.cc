@@ -120,13 +120,14 @@ TEST_F(FarBeat, IsSeldomTriedOnCallersThatShareAConnectionAndWait) {
 
 class ReaderBesideAFarStream : public FarBeat {
  protected:
-  // It sends a GET whenever it has had its last reply for `pause`. Returns the share of those that were unhurried.
-  double ShareUnhurried(Duration length, Duration pause) {
+  // It sends a GET whenever it has had its last reply for `pause`, or else for 30 and 90 ms in turn. Returns the share
+  // of those that were unhurried.
+  double ShareUnhurried(Duration length, std::optional<Duration> pause = std::nullopt) {
     const uint64_t unhurried = world.counter("read.unhurried");
     const uint64_t before = asked;
     Stream(length, [&] {
       if (reader.replies_waiting() < asked) owed_at = world.Now();
-      if (world.Now() - owed_at > pause) Ask();
+      if (world.Now() - owed_at > pause.value_or(asked % 2 == 0 ? 30ms : 90ms)) Ask();
     });
     return static_cast<double>(world.counter("read.unhurried") - unhurried) / static_cast<double>(asked - before);
   }
@@ -147,22 +148,22 @@ TEST_F(ReaderBesideAFarStream, StaysInTheRoundsHoweverThinOnceItHasSentWithoutWa
   PutHostsApart();
   WarmUp();
   SendWithoutWaiting();
-  ShareUnhurried(1200ms, 60ms);
-  EXPECT_GT(ShareUnhurried(1s, 60ms), 0.9);
+  ShareUnhurried(1200ms);
+  EXPECT_GT(ShareUnhurried(1s), 0.9);
 }
 
 TEST_F(ReaderBesideAFarStream, IsServedAtOnceIfItHasAlwaysWaited) {
   PutHostsApart();
   WarmUp();
-  EXPECT_EQ(ShareUnhurried(500ms, 60ms), 0);
+  EXPECT_EQ(ShareUnhurried(500ms), 0);
 }
 
 TEST_F(ReaderBesideAFarStream, IsServedAtOnceAgainWhenItsRepliesSetItsPace) {
   PutHostsApart();
   WarmUp();
   SendWithoutWaiting();
-  ShareUnhurried(1200ms, {});
-  EXPECT_EQ(ShareUnhurried(300ms, {}), 0);
+  ShareUnhurried(1200ms, 0ms);
+  EXPECT_EQ(ShareUnhurried(300ms, 0ms), 0);
 }
 
 // The reader is one of eight connections that were opened together.
@@ -178,27 +179,29 @@ class PoolBesideAFarStream : public ReaderBesideAFarStream {
 };
 
 TEST_F(PoolBesideAFarStream, ItsThinReadersWaitForRoundsWhileItLasts) {
-  EXPECT_GT(ShareUnhurried(1s, 60ms), 0.8);
+  EXPECT_GT(ShareUnhurried(1s), 0.8);
   others.clear();
-  ShareUnhurried(1200ms, 60ms);
-  EXPECT_EQ(ShareUnhurried(500ms, 60ms), 0);
+  ShareUnhurried(1200ms);
+  EXPECT_EQ(ShareUnhurried(500ms), 0);
 }
 
 TEST_F(PoolBesideAFarStream, AConnectionThatHasWrittenIsServedAtOnce) {
   ASSERT_EQ(reader.Call({"SET", "k", "v"}), "OK");
-  EXPECT_EQ(ShareUnhurried(2s, 60ms), 0);
+  EXPECT_EQ(ShareUnhurried(2s), 0);
 }
 
-TEST_F(PoolBesideAFarStream, AConnectionThatIsNeverIdleIsServedAtOnce) {
-  ShareUnhurried(1200ms, {});
-  EXPECT_EQ(ShareUnhurried(300ms, {}), 0);
+TEST_F(PoolBesideAFarStream, ALoopIsServedAtOnceWhetherItSleepsOrNot) {
+  for (const Duration pause : {0ms, 20ms}) {
+    ShareUnhurried(1200ms, pause);
+    EXPECT_EQ(ShareUnhurried(300ms, pause), 0);
+  }
 }
 
 TEST_F(PoolBesideAFarStream, AnOperatorWhoConnectsLaterIsServedAtOnce) {
   PlainClient later(cluster, gateway);
   for (int i = 0; i < 10; ++i) {
     later.Send({"GET", "k"});
-    Stream(60ms);
+    Stream(i % 2 == 0 ? 30ms : 90ms);
   }
   EXPECT_EQ(later.replies_waiting(), 10U);
   EXPECT_EQ(world.counter("read.unhurried"), 0U);

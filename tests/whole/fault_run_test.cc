@@ -59,6 +59,19 @@ TEST_P(FarBeatRun, LosesAndRepeatsNoWrite) {
 
 INSTANTIATE_TEST_SUITE_P(Seed, FarBeatRun, testing::Range<uint64_t>(1, 7), testing::PrintToStringParamName());
 
+class GatheredRun : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(GatheredRun, GivesNoOldAnswer) {
+  const RunResult result =
+      RunWithFaults(GetParam(), {.faults = std::vector<std::string>{"depose", "pause"},
+                                 .through_gateways = true,
+                                 .forced = {"gateway.unhurried", "gateway.unhurried_write", "read.await_flush"}});
+  EXPECT_EQ(result.failure, "") << result.details;
+  EXPECT_TRUE(result.counters.contains("read.joined_lookups"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, GatheredRun, testing::Range<uint64_t>(85, 89), testing::PrintToStringParamName());
+
 TEST(Harness, ALoadWithNoAcknowledgedWriteProvesNothing) {
   Cluster cluster(1);
   ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));

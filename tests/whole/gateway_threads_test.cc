@@ -64,6 +64,21 @@ TEST_F(GatewayThreads, AStreamIsPackedSlowlyAndGoesHomeAtOnce) {
   ExpectEveryCountInOrder();
 }
 
+TEST(ThreadPacker, PacksAThinLoadOnlyIfItsLinksAreManyAndFar) {
+  for (const bool wide : {false, true}) {
+    gateway::ThreadLoads loads;
+    gateway::ThreadPacker::Sample sample{.now = Instant(1h), .wide = wide};
+    gateway::ThreadPacker packer(loads, 1, sample);
+    bool packs = false;
+    for (int i = 0; i < 200; ++i) {
+      sample.now += gateway::ThreadPacker::kSampleEvery;
+      ++sample.pipelined;
+      packs |= packer.Observe(sample).kind == gateway::ThreadPacker::Verdict::Kind::kPack;
+    }
+    EXPECT_EQ(packs, wide);
+  }
+}
+
 TEST_F(GatewayThreads, ALoadThatKeepsFillingAThreadIsPackedEverMoreSeldom) {
   for (int second = 0; second < 16; ++second) {
     gateway.thread_load = 0.1;

@@ -4,6 +4,7 @@
 
 #include "cluster/control_link.h"
 #include "shard/read/read_stage.h"
+#include "shard/read/unhurried_reads.h"
 #include "store/state.h"
 #include "time/cluster_clock.h"
 #include "top/rig.h"
@@ -57,9 +58,14 @@ class OneStagedRead : public testing::Test, ControlLink::Host, protected ReadSta
   ReadQueue queue{node.runtime, clock, *this, memory};
   std::unique_ptr<Top> top = node.tops.Create(0, 1, [] {});
   deep::KeyAsker* asked = nullptr;
-  ReadStage stage{node.runtime, timeout,
-                  node.tops,    memory,
-                  &read_index,  [this](std::span<deep::KeyAsker* const> askers) { asked = askers.front(); }};
+  std::vector<deep::KeyAsker*> all_asked;
+  std::map<Instant, size_t> batches;  // How many asks left then.
+  ReadStage stage{
+      node.runtime, timeout, node.tops, memory, &read_index, [this](std::span<deep::KeyAsker* const> askers) {
+        asked = askers.front();
+        all_asked.insert(all_asked.end(), askers.begin(), askers.end());
+        batches[node.world.Now()] += askers.size();
+      }};
   std::optional<Result<Answer>> answer;
   bool leased = true;
   int own_questions = 0;
@@ -219,6 +225,65 @@ TEST_F(OneEarlyGet, IsWithdrawnIfItsEpochEndsBeforeTheEcho) {
   Echo();
   EXPECT_FALSE(released);
   EXPECT_TRUE(answer.value().value().rows.at(0).withheld);
+}
+
+class GatheredLookups : public OneStagedRead {
+ protected:
+  GatheredLookups() {
+    stage.SetGathering(
+        {[](Instant began) { return began + kGathering; }, [this] { return unhurried.BeginFirstKeys(); }});
+  }
+
+  void LookUp(bool can_wait) {
+    stage.LookUp(*this, {.keys = {"other"}, .room = kKiB}, 0, can_wait, [](const Result<Answer>&) {});
+    node.world.RunFor(100us);
+  }
+  void AddUnhurriedRead() {
+    unhurried.Add({}, {}, [this] {
+      stage.Add(*this, {{.keys = {"k"}, .room = kKiB}, stage.Deadline()},
+                [this](Result<Answer> got) { answer = std::move(got); });
+    });
+  }
+  void SetUp() override { node.world.RunFor(kFlushBeat - SinceBeat(node.runtime, kFlushBeat)); }
+
+  static constexpr Duration kGathering = 1ms;
+  UnhurriedReads unhurried{node.runtime, [this] { stage.ConfirmGathered(); }};
+};
+
+TEST_F(GatheredLookups, OfSeveralTurnsLeaveTogether) {
+  for (int i = 0; i < 3; ++i) LookUp(true);
+  EXPECT_THAT(batches, testing::IsEmpty());
+  node.world.RunFor(kGathering);
+  EXPECT_THAT(batches, testing::ElementsAre(testing::Pair(testing::_, 3)));
+}
+
+TEST_F(GatheredLookups, LeaveAtOnceWithOneThatCanNotWait) {
+  LookUp(true);
+  LookUp(false);
+  EXPECT_THAT(batches, testing::ElementsAre(testing::Pair(testing::_, 2)));
+}
+
+TEST_F(GatheredLookups, TakeAlongAReadWhoseQuestionStillWaitsForTheFlush) {
+  AddUnhurriedRead();
+  LookUp(true);
+  node.world.RunFor(kGathering);
+  EXPECT_THAT(batches, testing::ElementsAre(testing::Pair(testing::_, 2)));
+  for (deep::KeyAsker* asker : all_asked) asker->OnAnswer(Answer{{live}});
+  Echo();
+  EXPECT_FALSE(answer);
+  unhurried.Release();
+  node.world.RunFor(100us);
+  Echo();
+  EXPECT_EQ(answer.value().value().rows.at(0).value.view(), "v");
+}
+
+TEST_F(GatheredLookups, TakeAlongNoReadThatFollowsAScan) {
+  unhurried.Add(
+      {}, {}, [] {}, /*scans=*/true);
+  AddUnhurriedRead();
+  LookUp(true);
+  node.world.RunFor(kGathering);
+  EXPECT_THAT(batches, testing::ElementsAre(testing::Pair(testing::_, 1)));
 }
 
 }  // namespace

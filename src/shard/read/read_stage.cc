@@ -173,6 +173,7 @@ void ReadStage::AwaitCompany(Instant began) {
 void ReadStage::EndGathering() {
   Flush();
   if (gathering_.begin_reads()) {
+    runtime_.Count("read.joined_lookups");
     Seek();
     std::ranges::move(rounds_, std::back_inserter(gathered_rounds_));
     rounds_.clear();
