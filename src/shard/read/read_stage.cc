@@ -25,6 +25,11 @@ bool FitsStage(const Query& query) {
          (query.newer.empty() || query.newer.size() == query.keys.size());
 }
 
+void MoveAll(auto& from, auto& to) {
+  std::ranges::move(from, std::back_inserter(to));
+  from.clear();
+}
+
 }  // namespace
 
 ReadStage::ReadStage(Runtime& runtime, const Duration& timeout, Tops& tops, ReadMemory& memory, ReadIndex* read_index,
@@ -107,13 +112,7 @@ void ReadStage::SeekIfFull() {
 
 void ReadStage::Flush() {
   Seek();
-  AskForEchoes(std::exchange(rounds_, {}));
-}
-
-void ReadStage::ConfirmGathered() { AskForEchoes(std::exchange(gathered_rounds_, {})); }
-
-void ReadStage::AskForEchoes(std::vector<Round> rounds) {
-  for (Round& round : rounds) {
+  for (Round& round : std::exchange(rounds_, {})) {
     read_index_->AwaitForAll(round.partner, [reads = std::move(round.reads)](const ReadIndex::Echo* echo) {
       bool leased = false;
       for (size_t i = 0; i < reads.size(); ++i) {
@@ -175,10 +174,15 @@ void ReadStage::EndGathering() {
   if (gathering_.begin_reads()) {
     runtime_.Count("read.joined_lookups");
     Seek();
-    std::ranges::move(rounds_, std::back_inserter(gathered_rounds_));
-    rounds_.clear();
+    MoveAll(rounds_, gathered_rounds_);
   }
   SendGathered();
+}
+
+void ReadStage::ConfirmGathered() {
+  if (gathered_rounds_.empty()) return;
+  MoveAll(gathered_rounds_, rounds_);
+  flush_.Request();
 }
 
 void ReadStage::SendGathered() {

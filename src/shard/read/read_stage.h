@@ -90,7 +90,6 @@ class ReadStage {
   void EndGathering();
   void SendGathered();
   void Confirm(StagedRead& read);
-  void AskForEchoes(std::vector<Round> rounds);
 
   Runtime& runtime_;
   const Duration& timeout_;
