@@ -91,7 +91,7 @@ class BackupNode final : public RoleService, public Backend, LogListener, ScanSo
   void Read(ShardId shard, Query query, const ReadMode& mode, AnswerCallback done) override {
     if (mode.through_owner) return coordinator_.ReadThroughOwner(shard, std::move(query), std::move(done));
     if (WaitsForBeat(mode)) {
-      return unhurried_.Add(node_.map(), kSlowBeat,
+      return unhurried_.Add(node_.map(), {kSlowBeat},
                             [this, shard, query = std::move(query), done = std::move(done)]() mutable {
                               Read(shard, std::move(query), {.from_backup = true}, std::move(done));
                             });
@@ -103,7 +103,7 @@ class BackupNode final : public RoleService, public Backend, LogListener, ScanSo
   }
   void Get(ShardId shard, std::string_view key, const ReadMode& mode, ReadListener& listener, Ticket ticket) override {
     if (WaitsForBeat(mode)) {
-      return unhurried_.Add(node_.map(), kSlowBeat, [this, shard, key = std::string(key), &listener, ticket] {
+      return unhurried_.Add(node_.map(), {kSlowBeat}, [this, shard, key = std::string(key), &listener, ticket] {
         Get(shard, key, {.from_backup = true}, listener, ticket);
       });
     }

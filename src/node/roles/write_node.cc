@@ -180,7 +180,7 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
       auto begin = [this, shard, query = std::move(query), done = std::move(done)]() mutable {
         Read(shard, std::move(query), {}, std::move(done));
       };
-      return unhurried_.Add(node_.map(), kCommonBeat, std::move(begin), scans);
+      return unhurried_.Add(node_.map(), {kCommonBeat, group_commit_.beat()}, std::move(begin), scans);
     }
     // A query with steps is one of the many that a walk makes.
     const ScanPace::Line line = query.step ? ScanPace::Line::kBegun : ScanPace::Line::kNew;
@@ -188,9 +188,9 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
   }
   void Get(ShardId shard, std::string_view key, const ReadMode& mode, ReadListener& listener, Ticket ticket) override {
     if (WaitsForFlush(mode)) {
-      return unhurried_.Add(node_.map(), kCommonBeat, [this, shard, key = std::string(key), &listener, ticket] {
-        Get(shard, key, {}, listener, ticket);
-      });
+      return unhurried_.Add(
+          node_.map(), {kCommonBeat, group_commit_.beat()},
+          [this, shard, key = std::string(key), &listener, ticket] { Get(shard, key, {}, listener, ticket); });
     }
     if (node_.map().lease.ending) return listener.OnRead({&ticket, 1}, Fail(LeaseRanOut()));
     if (OwnedShard* owned = Route(shard)) return owned->Get(key, listener, ticket);

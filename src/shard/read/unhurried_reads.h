@@ -20,11 +20,20 @@ class UnhurriedReads {
   UnhurriedReads(Runtime& runtime, Task on_release)
       : runtime_(runtime), on_release_(std::move(on_release)), release_(runtime, [this] { BeginAll(); }) {}
 
-  // `begin` runs at the next Release, or else at the next beat. Frames leave at the latest at each `beat_of_frames`.
-  void Add(const ClusterMap& map, Duration beat_of_frames, Task begin, bool scans = false) {
-    const Duration beat = map.nodes.size() >= kNodesOfAWideCluster ? beat_of_frames : kFlushBeat;
+  // When frames leave: at the latest at the first multiple of `beat` that is `within` away.
+  struct Frames {
+    Duration beat{};
+    Duration within{};
+  };
+
+  // `begin` runs at the next Release, or else at the next beat.
+  void Add(const ClusterMap& map, Frames frames, Task begin, bool scans = false) {
+    if (map.nodes.size() < kNodesOfAWideCluster) frames = {kFlushBeat};
     runtime_.Count("read.unhurried");
-    if (added_++ == 0) AtNextBeat(runtime_, beat, wait_.Bind([this] { Release(); }));
+    if (added_++ == 0) {
+      const Duration late = (SinceBeat(runtime_, frames.beat) + frames.within) % frames.beat;
+      runtime_.After(frames.within + frames.beat - late, wait_.Bind([this] { Release(); }));
+    }
     (scans || !rest_.empty() ? rest_ : first_keys_).push_back(std::move(begin));
     if (added_ == kWorthPackets) Release();
   }
