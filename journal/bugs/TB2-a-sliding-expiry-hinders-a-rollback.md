@@ -10,6 +10,6 @@ Area: tools. Kind: bug. State: fixed.
 
 **Fix.** Only an order that can't prolong a key logs one: its deadline has passed, or it has `NX` or `LT`.
 
-**What it costs.** A plain `EXPIRE key 1` looks like a prolonging, so the key comes back, as in 0.6.0. To tell them apart the log would need a no-op with a deadline, which was not built.
+**What it costs.** A plain `EXPIRE key 1` looks like a prolonging, so the key comes back, as in 0.6.0. To tell them apart the log would need a no-op with a deadline, which [came later](OT1-a-rollback-revives-a-key-that-was-expired.md#a-deadline-that-is-still-to-come).
 
 **Test.** The cases "prolonged" and "taken and prolonged" of `test_it_undoes_the_period_and_no_later_write`.

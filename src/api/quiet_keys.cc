@@ -24,7 +24,7 @@ bool QuietKeys::IsUnwrittenAfter(std::string_view key, LogIndex index) {
   by_age_.splice(by_age_.end(), by_age_, found->second);
   Quiet& quiet = *found->second;
   quiet.asked = now_;
-  if (quiet.since.epoch_nonce != place_.epoch_nonce) quiet.since = place_;
+  FollowEpoch(quiet);
   return quiet.since.last < index && index <= place_.last;
 }
 
@@ -41,7 +41,25 @@ void QuietKeys::Track(std::string_view key) {
   by_key_.emplace(WithSlot(quiet->key), quiet);
 }
 
+// Others may have written meanwhile, and the last records of this owner may be lost.
+void QuietKeys::FollowEpoch(Quiet& quiet) const {
+  if (quiet.since.epoch_nonce == place_.epoch_nonce) return;
+  quiet.since = place_;
+  quiet.deadline = UINT64_MAX;
+}
+
+void QuietKeys::OnDeadline(std::string_view key, UnixMs deadline) {
+  const auto found = by_key_.find(WithSlot(key));
+  if (found == by_key_.end()) return;
+  Quiet& quiet = *found->second;
+  FollowEpoch(quiet);
+  if (deadline >= quiet.deadline) return;
+  quiet.since = place_;
+  quiet.deadline = deadline;
+}
+
 void QuietKeys::OnWritten(const NoOp& keys) {
+  if (keys.is_deadline()) return OnDeadline(keys.key_of_deadline(), keys.deadline());
   const Slot slot = keys.slot();
   const std::string_view start = keys.is_pattern() ? GlobPrefix(keys.pattern()) : keys.key;
   uint64_t steps = 0;

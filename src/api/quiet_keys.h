@@ -15,8 +15,9 @@ namespace tercet {
 // Judges the condition `UNWRITTEN key index`, by which a rollback covers the end of the log that is not archived yet.
 // Tables keep no index for a key, so an owner can only know this of keys that it has been asked about before.
 //
-// Invariant: while an entry's epoch lasts, no write or no-op has named its key since the entry was made. So losing an
-// entry costs only another try. Each call must be made at its write's place in the log.
+// Invariant: while an entry's epoch lasts, no write or no-op has named its key since the entry was made, but for
+// deadlines that are no earlier than one which the log had by then. So losing an entry costs only another try, and a
+// client that keeps prolonging an absent key costs one. Each call must be made at its write's place in the log.
 class QuietKeys {
  public:
   static constexpr size_t kMostBytes = 24 * kMiB;
@@ -48,10 +49,13 @@ class QuietKeys {
     std::string key;
     Place since;  // A write may still have been in the open batch, which is the next record of writes.
     Instant asked;
+    UnixMs deadline = UINT64_MAX;  // The earliest that the absent key has been given in the epoch of `since`.
   };
   using ByKey = std::map<std::pair<Slot, std::string_view>, std::list<Quiet>::iterator>;
 
   void Track(std::string_view key);
+  void FollowEpoch(Quiet& quiet) const;
+  void OnDeadline(std::string_view key, UnixMs deadline);
   ByKey::iterator Erase(ByKey::iterator entry);
   // Returns whether the entry that was asked about longest ago was that old.
   bool EraseOldest(Duration age);

@@ -78,9 +78,10 @@ auto ArchiveEndsAt(UnixMs second) {
 
 Result<std::vector<transfer::Undoer::Since>> SinceOf(archive::Changes& changes,
                                                      std::span<const archive::Change> batch) {
-  return changes.UnwrittenUpTo(batch).map([&](const std::vector<std::optional<LogIndex>>& indexes) {
-    std::vector<transfer::Undoer::Since> since(batch.size());
-    for (size_t i = 0; i < batch.size(); ++i) since[i] = {indexes[i], changes.IsCovered(batch[i])};
+  return changes.SincePeriod(batch).map([](const std::vector<archive::Since>& logged) {
+    std::vector<transfer::Undoer::Since> since(logged.size());
+    for (size_t i = 0; i < since.size(); ++i)
+      since[i] = {logged[i].unwritten_up_to, logged[i].covered, logged[i].deadline};
     return since;
   });
 }

@@ -46,6 +46,11 @@ void AppendNoOp(Buffer& batch, const NoOp& no_op) {
   for (const std::string_view part : {std::string_view(head), no_op.key, no_op.end}) batch.Append(part);
 }
 
+void AppendNoOpOf(Buffer& batch, const Mutation& mutation) {
+  if (mutation.expires_at == 0) return AppendNoOp(batch, {mutation.key, mutation.value.value_or("")});
+  AppendNoOp(batch, {std::string(RawBytes(mutation.expires_at)).append(mutation.key), NoOp::kEndOfDeadline});
+}
+
 void AppendMutation(Buffer& batch, const Mutation& mutation, size_t large_value_bytes) {
   State state{.version = mutation.version, .forget_at = mutation.forget_at};
   Buffer compressed;

@@ -22,7 +22,8 @@ struct Mutation {
   UnixMs forget_at = 0;                   // Of a deletion's version. The owner sets it.
   UnixMs expires_at = 0;                  // Of a value, unless zero.
   bool from_now = false;                  // `expires_at` is a span, which counts from when the write enters the log.
-  bool no_op = false;  // It is the NoOp of `key`, with any `value` as its end. No blind write has one.
+  bool no_op =
+      false;  // It is the NoOp of `key`, with any `value` as its end, or of `expires_at`. No blind write has one.
 };
 
 // Keys that a write found already as it wanted them, as a DEL finds an absent key. It changes nothing and never leaves
@@ -36,13 +37,20 @@ struct NoOp {
     return std::string(RawBytes(slot)) += pattern;
   }
 
+  // With this end, `key` holds a deadline and an absent key that was given it. That too passes for an empty range.
+  static constexpr std::string_view kEndOfDeadline{"\0\0", 2};
+
   std::string_view key;
   std::string_view end;  // Unless it is empty, all keys in [key, end) are meant.
 
   bool is_pattern() const { return end == kEndOfPattern && key.size() >= sizeof(Slot); }
   std::string_view pattern() const { return key.substr(sizeof(Slot)); }
+  bool is_deadline() const { return end == kEndOfDeadline && key.size() >= sizeof(UnixMs); }
+  UnixMs deadline() const { return LoadRaw<UnixMs>(key.data()); }
+  std::string_view key_of_deadline() const { return key.substr(sizeof(UnixMs)); }
+  // Both require: it is no deadline.
   Slot slot() const { return is_pattern() ? LoadRaw<Slot>(key.data()) : SlotOf(key); }
-  // Requires: it is no pattern.
+  // Nor may it be a pattern.
   bool Names(std::string_view other) const { return end.empty() ? other == key : key <= other && other < end; }
 };
 
@@ -60,6 +68,7 @@ std::string EncodeStamps(const ShardTime& time);
 inline constexpr uint8_t kNoOpKind = 3;
 static_assert(ShardTime::Kinds().size() <= kNoOpKind);
 void AppendNoOp(Buffer& batch, const NoOp& no_op);
+void AppendNoOpOf(Buffer& batch, const Mutation& mutation);
 inline constexpr auto kSkipNoOps = [](const NoOp&) {};
 
 // A key and its encoded state: flags, version, deadline and value, or a tombstone. Batches, memtables and tables all

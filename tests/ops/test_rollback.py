@@ -125,6 +125,7 @@ def test_the_manuals_examples_work_as_written(capfd: pytest.CaptureFixture[str])
 
 OLD, BAD, DEL = ("SET", "old"), ("SET", "bad"), ("DEL",)
 OLD_5, BAD_7 = (*OLD, "IFNEWER", 5), (*BAD, "IFNEWER", 7)
+OLD_TILL_2 = (*OLD, "PXAT", LATER + 2)
 SOON = "soon"  # A deadline that passes after the period, and before the rollback.
 # The commands before the period, in it and after it. Then the verdict, and the value, deadline and version at the end.
 CASES: dict[str, tuple[Any, ...]] = {
@@ -172,8 +173,14 @@ CASES: dict[str, tuple[Any, ...]] = {
     "expired by a span": ([OLD], [DEL], [("EXPIRE", 0)], "left", None, -2, None),
     "expired by a time": ([OLD], [DEL], [("PEXPIREAT", SOON, "NX")], "left", None, -2, None),
     "taken and expired": ([OLD], [DEL], [("GETEX", "PXAT", 1)], "left", None, -2, None),
-    "prolonged": ([OLD], [DEL], [("EXPIRE", 3600), ("PEXPIREAT", LATER)], "back", b"old", -1, None),
-    "taken and prolonged": ([OLD], [DEL], [("GETEX", "EX", 3600)], "back", b"old", -1, None),
+    "expired soon": ([OLD], [DEL], [("PEXPIREAT", SOON)], "left", None, -2, None),
+    "expired at once": ([OLD], [DEL], [("PEXPIRE", 1)], "left", None, -2, None),
+    "expired and taken": ([OLD], [DEL], [("GETEX", "PXAT", SOON), ("GETEX", "EX", 3600)], "left", None, -2, None),
+    "shortened": ([OLD], [DEL], [("PEXPIREAT", LATER + n) for n in (2, 0, 1)], "back", b"old", LATER, None),
+    "taken and shortened": ([OLD_TILL_2], [DEL], [("GETEX", "PXAT", LATER)], "back", b"old", LATER, None),
+    "prolonged": ([OLD_TILL_2], [DEL], [("EXPIRE", 4 * 10**9), ("PEXPIREAT", LATER + 3)], "back", b"old", LATER + 2,
+                  None),
+    "taken and prolonged": ([OLD_TILL_2], [DEL], [("GETEX", "EX", 4 * 10**9)], "back", b"old", LATER + 2, None),
     "not expired": ([OLD], [DEL], [("EXPIRE", 0, "XX"), ("GETEX",)], "back", b"old", -1, None),
     "deleted twice by mistake": ([OLD], [DEL, DEL], [], "back", b"old", -1, None),
     "not deleted again": ([OLD], [DEL], [("DELIFEQ", "old"), ("PERSIST",)], "back", b"old", -1, None),
@@ -232,6 +239,31 @@ def test_writes_that_the_archive_does_not_have_yet_are_kept() -> None:
         with relay(cluster, at_first(steps)) as connect:
             assert tercet(*command, "--match=*", connect).stdout == counts(1, 5)
         assert values(cluster, keys) == [b"bad", b"bad", b"bad", b"new", b"new", b"old"]
+
+
+def test_deadlines_that_the_archive_does_not_have_yet_are_kept_and_endless_ones_hold_nothing_up() -> None:
+    def slide() -> None:
+        while not done.wait(0.02):
+            send(cluster, [("GETEX", "sliding", "EX", 3600)])
+
+    keys, done = ["ended", "shortened", "sliding"], threading.Event()
+    with new_cluster() as cluster:
+        cluster.run("archive", "start", "--to=history")
+        set_all(cluster, keys, "old")
+        to = next_second()
+        send(cluster, [("DEL", key) for key in keys])
+        command = ["rollback", "--from=history", f"--to={to}", f"--until={next_second()}", "--match=*"]
+        slider = threading.Thread(target=slide)
+        slider.start()
+        last = [("PEXPIRE", "ended", 1), ("PEXPIREAT", "shortened", LATER)]
+        try:
+            with relay(cluster, at_first({b"SET": lambda: send(cluster, last)})) as connect:
+                assert tercet(*command, connect).stdout == counts(2, 1)
+        finally:
+            done.set()
+            slider.join()
+        assert values(cluster, keys) == [None, b"old", b"old"]
+        assert send(cluster, [("PEXPIRETIME", "shortened")]) == [LATER]
 
 
 def test_a_versioned_write_between_its_read_and_its_write_is_kept() -> None:

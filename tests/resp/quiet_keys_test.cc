@@ -45,6 +45,24 @@ TEST(QuietKeys, APatternEndsExactlyTheKeysOfItsSlotThatFitIt) {
     EXPECT_EQ(quiet.IsUnwrittenAfter(key, 20), key != "b{t}2x" && key != "b{t}x") << key;
 }
 
+TEST(QuietKeys, OnlyTheEarliestDeadlineOfAnEpochMustBeInTheLogThatWasRead) {
+  QuietKeys quiet;
+  const auto give = [&quiet](uint64_t epoch, LogIndex last, UnixMs deadline) {
+    quiet.SetPlace(epoch, last);
+    quiet.OnWritten({std::string(RawBytes(deadline)) + "k", NoOp::kEndOfDeadline});
+    quiet.SetPlace(epoch, last + 1);
+    return quiet.IsUnwrittenAfter("k", last);
+  };
+  Track(quiet, {"k"});
+  EXPECT_FALSE(give(1, 20, 5000));
+  EXPECT_TRUE(give(1, 21, 5000));
+  EXPECT_TRUE(give(1, 22, 6000));
+  EXPECT_FALSE(give(1, 23, 4000));
+  quiet.SetPlace(2, 30);
+  EXPECT_FALSE(quiet.IsUnwrittenAfter("k", 30));
+  EXPECT_FALSE(give(2, 31, 4500));
+}
+
 TEST(QuietKeys, WhenFullOnlyOldOnesMakeRoom) {
   QuietKeys quiet;
   std::vector<std::string> keys;

@@ -248,15 +248,21 @@ Result<UnixMs> Changes::CatchUp(std::span<const Change> batch) {
   });
 }
 
-Result<std::vector<std::optional<LogIndex>>> Changes::UnwrittenUpTo(std::span<const Change> batch) {
-  std::vector<std::optional<LogIndex>> indexes;
+Result<std::vector<Since>> Changes::SincePeriod(std::span<const Change> batch) {
+  std::vector<Since> since;
   for (const auto& [first, end] : SplitByShard(batch)) {
     Shard& shard = shards_.at(batch[first].shard);
-    const auto found = shard.after.Name(QueryOfKeys(batch.subspan(first, end - first)));
-    if (!found) return Fail(found.error());
-    for (const bool written : *found) indexes.push_back(written ? std::nullopt : std::optional(shard.last_writes));
+    const Query query = QueryOfKeys(batch.subspan(first, end - first));
+    const auto written = shard.after.Name(query);
+    if (!written) return Fail(written.error());
+    const auto deadlines = shard.after.Deadlines(query);
+    if (!deadlines) return Fail(deadlines.error());
+    for (size_t i = 0; i < end - first; ++i) {
+      since.push_back({(*written)[i] ? std::nullopt : std::optional(shard.last_writes),
+                       shard.after.Covers(query.keys[i]), (*deadlines)[i]});
+    }
   }
-  return indexes;
+  return since;
 }
 
 Result<Strings> Changes::KeysAhead(std::span<const Change> batch) {

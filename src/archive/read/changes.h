@@ -16,6 +16,13 @@ struct Change {
   Row after;
 };
 
+// What the log shows of such a key after the period.
+struct Since {
+  std::optional<LogIndex> unwritten_up_to;  // The last record of writes, unless a write or a no-op names the key.
+  bool covered = false;                     // By the pattern of a deletion, which is no write of it by itself.
+  std::optional<UnixMs> deadline;           // The earliest that it was given while it was absent. Nor is that one.
+};
+
 // What happened to the selected keys between the starts of two seconds, and which of them have been written since.
 // Calls block.
 //
@@ -40,11 +47,8 @@ class Changes {
   // The rest are for `take`, with its batch.
   // Reads the log to its present end, and returns the last second that all shards of the batch have begun.
   Result<UnixMs> CatchUp(std::span<const Change> batch);
-  // For each key: the last record of writes that has been read, unless the log up to there has a write or a no-op of
-  // the key after the period.
-  Result<std::vector<std::optional<LogIndex>>> UnwrittenUpTo(std::span<const Change> batch);
-  // Whether a deletion by pattern has covered the key since. That is no write of it by itself.
-  bool IsCovered(const Change& change) const { return shards_.at(change.shard).after.Covers(change.key); }
+  // For each key, by the log that has been read.
+  Result<std::vector<Since>> SincePeriod(std::span<const Change> batch);
   // The keys of this batch and of those that follow, as many as one owner can surely track.
   Result<Strings> KeysAhead(std::span<const Change> batch);
 

@@ -6,6 +6,7 @@ namespace tercet::archive {
 namespace {
 
 constexpr size_t kBytesBesideRange = 128;
+constexpr size_t kBytesBesideDeadline = 96;
 
 }  // namespace
 
@@ -17,6 +18,8 @@ Result<> LaterWrites::Note(std::string_view batch, ShardImage& period) {
   TakeStamps(batch, [&](const NoOp& no_op) {
     if (no_op.end.empty()) {
       note_key(no_op.key);
+    } else if (no_op.is_deadline()) {
+      NoteDeadline(no_op.key_of_deadline(), no_op.deadline());
     } else if (no_op.is_pattern()) {
       slots_by_pattern_[std::string(no_op.pattern())].add(uint32_t{no_op.slot()});
     } else {
@@ -25,7 +28,8 @@ Result<> LaterWrites::Note(std::string_view batch, ShardImage& period) {
     }
   });
   VisitBatch(batch, kSkipStamps, [&note_key](const Entry& entry) { note_key(entry.key); });
-  return noted && range_bytes_ > most_range_bytes_ ? ReplaceRangesByKeys(period) : noted;
+  if (noted && new_deadline_bytes_ > most_bytes_) noted = StoreDeadlines();
+  return noted && range_bytes_ > most_bytes_ ? ReplaceRangesByKeys(period) : noted;
 }
 
 Result<> LaterWrites::NoteKey(std::string_view key) {
@@ -34,10 +38,30 @@ Result<> LaterWrites::NoteKey(std::string_view key) {
   return keys_.Apply(tombstone);
 }
 
+void LaterWrites::NoteDeadline(std::string_view key, UnixMs deadline) {
+  const auto [entry, is_new] = new_deadlines_.emplace(key, deadline);
+  entry->second = std::min(entry->second, deadline);
+  if (is_new) new_deadline_bytes_ += key.size() + kBytesBesideDeadline;
+}
+
+Result<> LaterWrites::StoreDeadlines() {
+  Query query{.keys_only = true};
+  for (const auto& [key, deadline] : new_deadlines_) query.keys.Add(key);
+  return deadlines_.Find(query).and_then([this](const Found& stored) {
+    std::string earlier;
+    auto row = stored.rows.begin();
+    for (const auto& [key, deadline] : std::exchange(new_deadlines_, {})) {
+      if (deadline < (row++)->version.value_or(UINT64_MAX)) AppendMutation(earlier, {key, "", deadline}, SIZE_MAX);
+    }
+    new_deadline_bytes_ = 0;
+    return deadlines_.Apply(earlier);
+  });
+}
+
 Result<> LaterWrites::ReplaceRangesByKeys(ShardImage& period) {
   range_bytes_ = 0;
   for (const auto& range : ranges_) range_bytes_ += range.lower().size() + range.upper().size() + kBytesBesideRange;
-  if (range_bytes_ <= most_range_bytes_ / 2) return {};
+  if (range_bytes_ <= most_bytes_ / 2) return {};
   Result<> noted;
   const auto note = [&](std::string_view key) {
     if (boost::icl::contains(ranges_, std::string(key))) noted = NoteKey(key);
@@ -55,6 +79,14 @@ Result<std::vector<bool>> LaterWrites::Name(const Query& query) {
     for (size_t i = 0; i < named.size(); ++i)
       named[i] = found.decided[i] || boost::icl::contains(ranges_, std::string(query.keys[i]));
     return named;
+  });
+}
+
+Result<std::vector<std::optional<UnixMs>>> LaterWrites::Deadlines(const Query& query) {
+  return StoreDeadlines().and_then([&] { return deadlines_.Find(query); }).map([](const Found& found) {
+    std::vector<std::optional<UnixMs>> deadlines(found.rows.size());
+    std::ranges::transform(found.rows, deadlines.begin(), &Row::version);
+    return deadlines;
   });
 }
 

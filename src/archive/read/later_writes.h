@@ -12,24 +12,31 @@ namespace tercet::archive {
 // range again and again costs no more than one that deletes keys.
 class LaterWrites {
  public:
-  // `keys` is empty, and the ranges may take `range_bytes` of memory.
-  LaterWrites(ShardImage keys, uint64_t range_bytes) : keys_(std::move(keys)), most_range_bytes_(range_bytes) {}
+  // The ranges may take `bytes` of memory, and so may the deadlines.
+  LaterWrites(const ShardImage& empty, uint64_t bytes) : keys_(empty), deadlines_(empty), most_bytes_(bytes) {}
 
   // `period` has all keys that will be asked about.
   Result<> Note(std::string_view batch, ShardImage& period);
   // For each of the query's keys.
   Result<std::vector<bool>> Name(const Query& query);
+  // For each of the query's keys: the earliest deadline that it was given while it was absent.
+  Result<std::vector<std::optional<UnixMs>>> Deadlines(const Query& query);
   // Whether a deletion has been announced with a pattern that fits the key.
   bool Covers(std::string_view key) const;
 
  private:
   Result<> NoteKey(std::string_view key);
+  void NoteDeadline(std::string_view key, UnixMs deadline);
+  Result<> StoreDeadlines();
   Result<> ReplaceRangesByKeys(ShardImage& period);
 
   ShardImage keys_;  // As tombstones.
   boost::icl::interval_set<std::string> ranges_;
   uint64_t range_bytes_ = 0;  // At most.
-  uint64_t most_range_bytes_;
+  ShardImage deadlines_;      // As versions.
+  std::map<std::string, UnixMs> new_deadlines_;
+  uint64_t new_deadline_bytes_ = 0;
+  uint64_t most_bytes_;
   std::map<std::string, boost::icl::interval_set<uint32_t>> slots_by_pattern_;
 };
 

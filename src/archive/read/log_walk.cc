@@ -91,7 +91,9 @@ Result<std::vector<LogWalk::Sifted>> LogWalk::Sift(const std::vector<Piece>& pie
     if (!AppendSelected(batch, whole, selection_, kSkipStamps)) return Fail(UnknownWrites());
     Buffer no_ops;
     const ShardTime time = TakeStamps(whole, [&](const NoOp& no_op) {
-      if (!no_op.end.empty() || selection_.Has(no_op.key)) AppendNoOp(no_ops, no_op);
+      const bool is_wanted = no_op.is_deadline() ? selection_.Has(no_op.key_of_deadline())
+                                                 : !no_op.end.empty() || selection_.Has(no_op.key);
+      if (is_wanted) AppendNoOp(no_ops, no_op);
     });
     batch.insert(0, EncodeStamps(time).append(no_ops.view()));
   }

@@ -25,6 +25,7 @@ struct Cell {
   Bytes value;                          // Only for a command that has Needs::kValue.
   UnixMs expires_at = 0;                // Zero if it has no deadline, or no value.
   std::shared_ptr<std::string> edited;  // What `value` holds, if Overwrite made it.
+  UnixMs missed_deadline = 0;           // The earliest that it was given while it was absent, unless zero.
 
   int64_t length() const { return live ? static_cast<int64_t>(size) : 0; }
   bool Equals(std::string_view other) const { return live && value.view() == other; }
@@ -65,10 +66,17 @@ struct Cell {
     return true;
   }
   // These two require the value. Requires: the deadline does not overflow.
+  // An absent key stays so, but a rollback must not bring it back for longer.
   void Expire(const Expiry& expiry, const TimeOfDay& now) {
-    if (expiry.IsOver(now)) return Delete();
-    changed = true;
-    expires_at = static_cast<UnixMs>(expiry.Deadline(now).value());
+    const auto deadline = static_cast<UnixMs>(expiry.Deadline(now).value());
+    if (expiry.IsOver(now)) {
+      DeleteIfLive();
+    } else if (live) {
+      changed = true;
+      expires_at = deadline;
+    } else if (missed_deadline == 0 || deadline < missed_deadline) {
+      missed_deadline = deadline;
+    }
   }
   // Returns whether it had a deadline.
   bool Persist() {

@@ -62,10 +62,10 @@ void Expire(const Call& call, Reply& reply) {
   if ((options.gt || options.lt) && options.expiry.relative && !call.now.Measures(options.expiry.ms))
     return RefuseInDoubt(reply);
   const bool applies = cell.live && options.Allow(static_cast<int64_t>(cell.expires_at), *deadline);
-  if (applies) cell.Expire(options.expiry, call.now);
-  // An order that can't prolong a key wants it gone, as an absent one is. XX and GT ask for a deadline that it has.
-  const bool only_shortens = options.nx || options.lt || options.expiry.IsOver(call.now);
-  if (!cell.live && only_shortens && !options.xx && !options.gt) cell.no_op = true;
+  // An absent key has no deadline for XX or GT to find. NX and LT can't prolong a key, so they want it gone.
+  const bool misses = !cell.live && !options.xx && !options.gt;
+  if (applies || misses) cell.Expire(options.expiry, call.now);
+  cell.no_op |= misses && (options.nx || options.lt);
   reply.Integer(applies ? 1 : 0);
 }
 
@@ -122,8 +122,7 @@ void GetEx(const Call& call, Reply& reply) {
   const Parse<Expiry> expiry = ParsePositiveExpiry(call.args[0], *form, call.args.back());
   if (!expiry->Deadline(call.now)) return reply.Error(InvalidExpiry(call.args[0]));
   cell.Get(reply);
-  if (cell.live) return cell.Expire(*expiry, call.now);
-  cell.no_op |= expiry->IsOver(call.now);
+  cell.Expire(*expiry, call.now);
 }
 
 // clang-format off

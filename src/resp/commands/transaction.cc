@@ -144,7 +144,8 @@ Parse<std::vector<Mutation>> Transaction::Run(std::span<const Row> rows, Reply& 
   for (Cell& cell : cells_) {
     if (!cell.changed) {
       cell.value = {};
-      if (cell.no_op) changes.push_back({.key = cell.key, .no_op = true});
+      if (cell.no_op || cell.missed_deadline != 0)
+        changes.push_back({.key = cell.key, .expires_at = cell.no_op ? 0 : cell.missed_deadline, .no_op = true});
     } else if (cell.live) {
       written += cell.value.size();
       changes.push_back({cell.key, cell.value.view(), cell.version, 0, cell.expires_at});

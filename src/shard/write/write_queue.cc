@@ -340,8 +340,7 @@ Result<> WriteQueue::DecideAndAppend(PendingWrite& write, const WriteDeadlines::
       rests_until_ = began + took + std::min(took, kLongestRest);
     }
     for (const Mutation& mutation : mutations) {
-      if (mutation.no_op && features::kNoOps.In(context_.node.control.version()))
-        AppendNoOp(write.batch, {mutation.key, mutation.value.value_or("")});
+      if (mutation.no_op && features::kNoOps.In(context_.node.control.version())) AppendNoOpOf(write.batch, mutation);
     }
     for (Mutation& mutation : mutations) {
       if (mutation.no_op) continue;

@@ -26,6 +26,11 @@ Row AsOf(const Row& row, UnixMs now) {
   return gone ? Row{.key = row.key, .version = row.version} : row;
 }
 
+Row EndingBy(Row row, std::optional<UnixMs> deadline) {
+  if (row.value && deadline && (row.expires_at == 0 || *deadline < row.expires_at)) row.expires_at = *deadline;
+  return row;
+}
+
 std::string ExecIfUnwritten(std::string_view key, LogIndex after) {
   return Encoded({"EXEC", "UNWRITTEN", key, std::to_string(after)});
 }
@@ -186,20 +191,21 @@ void Undoer::Decide(Errand& errand, const Since& since, UnixMs now) {
   const bool same_version = seen.version == after.version || (!seen.live && !seen.version);
   // The write of a version does not fail if the key expires first.
   const bool may_revive = !seen.live || (errand.lacks_version() && seen.expires_at != 0);
-  if (seen.Shows(AsOf(errand.mistake->before, now), seen.has_value_before) && !errand.lacks_version()) {
+  const Row before = AsOf(EndingBy(errand.mistake->before, since.deadline), now);
+  const bool ended_since = !before.value && AsOf(errand.mistake->before, now).value;
+  if (!ended_since && seen.Shows(before, seen.has_value_before) && !errand.lacks_version()) {
     errand.state = State::kBackAlready;
-  } else if (!since.unwritten_up_to || (since.covered && may_revive) || !same_version ||
+  } else if (!since.unwritten_up_to || ended_since || (since.covered && may_revive) || !same_version ||
              !seen.Shows(after, seen.has_value_after)) {
     errand.state = State::kLeft;
   } else if (dry_run_) {
     errand.state = State::kPutBack;
   } else {
-    Write(errand, *since.unwritten_up_to, now);
+    Write(errand, before, *since.unwritten_up_to);
   }
 }
 
-void Undoer::Write(Errand& errand, LogIndex unwritten_up_to, UnixMs now) {
-  const Row before = AsOf(errand.mistake->before, now);
+void Undoer::Write(Errand& errand, const Row& before, LogIndex unwritten_up_to) {
   const std::string deadline = std::to_string(before.expires_at);
   const std::string version = std::to_string(before.version.value_or(0));
   std::vector<std::string_view> words{"SET", before.key, before.value.value_or("")};

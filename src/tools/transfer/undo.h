@@ -28,6 +28,8 @@ class Undoer {
     std::optional<LogIndex> unwritten_up_to;  // Unless it was written.
     // By the pattern of a deletion. That stands only for absent keys, since the deletion writes each live one.
     bool covered = false;
+    // The earliest that it was given while it was absent. It comes back for no longer than that.
+    std::optional<UnixMs> deadline;
   };
   // Reads the log past a time of day, and gives that for each mistake of the batch.
   using ReadLog = std::function<Result<std::vector<Since>>(UnixMs past)>;
@@ -50,7 +52,7 @@ class Undoer {
   void Read(Errand& errand);
   void NoteState(Errand& errand, size_t part, const wire::Token& reply);
   void Decide(Errand& errand, const Since& since, UnixMs now);
-  void Write(Errand& errand, LogIndex unwritten_up_to, UnixMs now);
+  void Write(Errand& errand, const Row& before, LogIndex unwritten_up_to);
   // Sends MULTI and the commands. If a right is withdrawn, MULTI may be refused, and they then run by themselves.
   void Queue(Errand& errand, std::span<const std::string> commands, bool writes);
   // Returns whether the reply is an error, and notes it if so.
