@@ -87,7 +87,8 @@ Result<> Import(const ImportFlags& flags) {
   if (flags.file.empty()) {
     transfer::RedisWatch watch(flags.redis.may_be_stale);
     return OpenRedis(flags.redis, watch).and_then([&](const auto& redis) {
-      return Load(flags, [&](transfer::Importer& importer) { return importer.LoadRedis(*redis, watch); });
+      return Load(
+          flags, [&](transfer::Importer& importer) { return importer.LoadRedis(*redis, flags.redis.database, watch); });
     });
   }
   return transfer::Input::Open(flags.file).and_then([&](transfer::Input input) {

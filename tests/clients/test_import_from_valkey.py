@@ -13,6 +13,7 @@ import redis
 
 from clients.conftest import from_conda_forge
 from ops.test_archive import follow_manual
+from ops.test_transfer import remove_checkpoint
 from support.cluster import TERCET, Cluster, reserve_ports, wait_until
 from support.meddler import FAULTS, meddling, sweep
 
@@ -35,6 +36,12 @@ def valkey(tmp_path, *flags):
             yield number
         finally:
             server.terminate()
+
+
+@pytest.fixture(autouse=True)
+def temporary_folder(tmp_path, monkeypatch):
+    """It has the checkpoints."""
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
 
 
 @pytest.fixture
@@ -70,6 +77,7 @@ def test_strings_come_with_their_expiries_and_all_else_is_named(port, tmp_path, 
         with redis.Redis("127.0.0.1", port, password=PASSWORD) as source:
             source.set("huge", "no longer")
         monkeypatch.chdir(tmp_path)
+        remove_checkpoint(done)
         follow_manual("From Redis or Valkey", page="export.md", REDIS=f"127.0.0.1:{port}")
         assert client.get("huge") == b"no longer"
 
@@ -103,6 +111,24 @@ def outcome(*command):
     return subprocess.run(command, capture_output=True, text=True, check=False)
 
 
+@pytest.mark.parametrize("killed", [False, True])
+def test_an_unfinished_import_is_not_repeated_unasked(port, tmp_path, killed):
+    with (Cluster(tmp_path / "cluster", shards=4, gateway=1) as cluster,
+          redis.Redis(port=port, password=PASSWORD) as source, redis.Redis(cluster.host, cluster.port) as client):
+        source.mset({"huge": bytes(2**24 + 1), **{f"key{number}": "old" for number in range(100_000)}})
+        with subprocess.Popen(import_from(cluster, port)) as importer:
+            key = wait_until(lambda: next(client.scan_iter(), None), what="the import to begin")
+            if killed:
+                importer.kill()
+        assert importer.returncode != 0 and source.delete("huge") and client.getset(key, "new") == b"old"
+        refused = outcome(*import_from(cluster, port))
+        assert refused.returncode == 1 and "has not finished" in refused.stderr
+        remove_checkpoint(refused)
+        assert outcome(*import_from(cluster, port), "--missing").returncode == 0
+        assert client.get(key) == b"new" and client.dbsize() == 100_000
+        assert outcome(*import_from(cluster, port)).returncode == 0, "a finished import may be repeated"
+
+
 def test_a_replica_is_named_and_one_that_has_lost_its_primary_is_refused(port, tmp_path):
     follows = ["--replicaof", "127.0.0.1", str(port), "--masterauth", PASSWORD]
     with (Cluster(tmp_path / "cluster", shards=4, gateway=1) as cluster, valkey(tmp_path, *follows) as second,
@@ -124,6 +150,8 @@ def test_a_replica_is_named_and_one_that_has_lost_its_primary_is_refused(port, t
 
         refused = outcome(*import_from(cluster, second))
         assert (refused.returncode, refused.stdout) == (1, "") and "link to its primary" in refused.stderr
+        for checkpoint in tmp_path.glob(".tercet-import-*"):
+            checkpoint.unlink()
         assert outcome(*import_from(cluster, second), "--redis-stale").returncode == 0
         assert client.dbsize() == 100_000
 
@@ -234,7 +262,10 @@ def test_evictions_that_others_cause_fail_the_import(port, tmp_path):
 def test_it_is_right_or_fails_whichever_reply_of_the_server_goes_wrong(port, tmp_path, fault):
     def attempt(middle):
         client.delete("{k}plain", "{k}brief")
-        if outcome(*import_from(cluster, middle)).returncode == 0:
+        done = outcome(*import_from(cluster, middle))
+        assert "has not finished" not in done.stderr
+        remove_checkpoint(done)
+        if done.returncode == 0:
             assert client.mget("{k}plain", "{k}brief") == [b"1", b"2"]
             assert client.ttl("{k}plain") == -1 and client.ttl("{k}brief") > 500
             return True

@@ -134,32 +134,3 @@ def test_a_snapshot_ends_beside_writes_though_an_owner_is_far(in_memory):
                     site.run("snapshot", "create", "--to", in_memory / "history", timeout=30)
                 except subprocess.TimeoutExpired:
                     promised(False, "the snapshot had not ended after 30 s")
-
-
-@known("OT1", seconds=15)
-def test_a_rollback_does_not_revive_a_key_that_was_told_to_expire_in_a_second(in_memory):
-    with archived(in_memory) as (cluster, link, history):
-        must(link, [("SET", "token", "valid")])
-        to = quiet_second()
-        must(link, [("DEL", "token")])
-        until = quiet_second()
-        must(link, [("EXPIRE", "token", 1)])
-        time.sleep(2)
-        cluster.run("rollback", "--from", history, "--to", iso(to), "--until", iso(until), "--match=token")
-        promised(must(link, [("GET", "token")]) == [None], "the key is back, with no deadline")
-
-
-@known("TB5", seconds=5)
-def test_an_import_that_another_user_repeats_undoes_no_write(tmp_path):
-    file, rows = tmp_path / "rows.csv", "key,value\n" + "".join(f"k{number},file\n" for number in range(3000))
-    (tmp_path / "users").write_text("user default on nopass ~* +@all\nuser job on >made-up-password ~* +@all -info\n")
-    (tmp_path / "password").write_text("made-up-password")
-    with Cluster(tmp_path / "cluster", shards=4, gateway=1, **{"users-file": tmp_path / "users"}) as cluster, \
-            connect(cluster) as link:
-        command = "import", f"--connect={cluster.host}:{cluster.port}", file
-        file.write_text(rows + "bad,1,2\n")
-        assert tercet(*command, check=False).returncode != 0
-        assert must(link, [("SET", "k0", "client", "GET")]) == [b"file"]
-        file.write_text(rows + 'bad,"1,2"\n')
-        tercet(*command, "--user=job", f"--password-file={tmp_path / 'password'}", check=False)
-        promised(must(link, [("GET", "k0")]) == [b"client"], "the second run undid a later write")

@@ -27,6 +27,12 @@ def cluster(tmp_path_factory):
         yield started
 
 
+@pytest.fixture(autouse=True)
+def temporary_folder(tmp_path_factory, monkeypatch):
+    """It has the checkpoints of pipes."""
+    monkeypatch.setenv("TMPDIR", str(tmp_path_factory.mktemp("temporary")))
+
+
 @pytest.fixture
 def client(cluster):
     with redis.Redis(cluster.host, cluster.port) as connected:
@@ -41,6 +47,13 @@ def load(cluster, rows, *flags, **options):
     file = cluster.dir.parent / "rows.jsonl"
     file.write_text("".join(f"{row if isinstance(row, str) else json.dumps(row)}\n" for row in rows))
     return cluster.run("import", file, *flags, **options)
+
+
+def remove_checkpoint(failed):
+    """Follows the advice of a failed import, if it has any."""
+    for paths in re.findall(r"To do either, remove (.*)", failed.stderr):
+        for path in paths.split():
+            os.remove(path)
 
 
 def test_another_cluster_gets_every_value_version_deadline_and_deletion(cluster, client, tmp_path):
@@ -129,6 +142,64 @@ def test_an_unfinished_import_is_found_after_a_mending_and_at_any_address_of_its
     assert [client.get("mended1"), client.get("mended2")] == [b"night", b"5 inch"]
 
 
+@pytest.mark.parametrize("users", [("default", "job"), ("job", "default"), ("job", "job")])
+def test_an_unfinished_import_is_found_though_a_user_may_not_ask_for_the_clusters_id(tmp_path, users):
+    def run(user, *flags):
+        return tercet("import", f"--connect={cluster.host}:{cluster.port}", file, f"--user={user}",
+                      f"--password-file={tmp_path / 'password'}", *flags, check=False)
+
+    file = tmp_path / "rows.csv"
+    (tmp_path / "users").write_text("user default on nopass ~* +@all\nuser job on >made-up-password ~* +@all -info\n")
+    (tmp_path / "password").write_text("made-up-password")
+    with Cluster(tmp_path / "cluster", shards=1, gateway=1, **{"users-file": tmp_path / "users"}) as cluster:
+        client = redis.Redis(cluster.host, cluster.port)
+        file.write_text("key,value\na,day\nb,5,inch\n")
+        assert run(users[0]).returncode == 1 and client.getset("a", "night") == b"day"
+        file.write_text("key,value\na,day\nb,5 inch\n")
+        assert re.search("has not finished. It may have loaded another cluster.*--from-line 3", run(users[1]).stderr)
+        assert run(users[1], "--from-line=3").returncode == 0
+        assert [client.get("a"), client.get("b")] == [b"night", b"5 inch"] and not list(tmp_path.glob(".tercet*"))
+
+
+def test_an_unfinished_import_holds_back_only_those_whose_slots_overlap(cluster, client, tmp_path):
+    file = tmp_path / "rows.csv"
+    file.write_text("key,value\nslots{b},day\nslots{a},day\nbad,5,inch\n")
+    assert cluster.run("import", file, "--slots=0-8191", check=False).returncode == 1
+    assert client.getset("slots{b}", "night") == b"day"
+    file.write_text("key,value\nslots{b},day\nslots{a},day\n")
+    assert "the same --slots" in cluster.run("import", file, check=False).stderr
+    cluster.run("import", file, "--slots=8192-16383")
+    assert [client.get("slots{b}"), client.get("slots{a}")] == [b"night", b"day"]
+
+
+@pytest.mark.parametrize("ending", ["a bad row", "a kill", "a cut export"])
+def test_an_unfinished_import_from_a_pipe_is_not_repeated_unasked(cluster, client, ending):
+    def run(text, *flags):
+        return cluster.run("import", "-", *flags, input=text, check=False)
+
+    keys = [f"{{{ending}}}{number}" for number in range(3)]
+    client.mset(dict.fromkeys(keys, "day"))
+    whole = cluster.run("export", "--out=-", f"--prefix={{{ending}}}").stdout
+    client.delete(*keys)
+    start = whole.splitlines(keepends=True)[0]
+    if ending == "a kill":
+        with subprocess.Popen([TERCET, "import", "-", "--dir", cluster.dir], stdin=subprocess.PIPE) as running:
+            running.stdin.write((start + "".join(f'{{"key":"fed:{n}","value":""}}\n' for n in range(17_000))).encode())
+            running.stdin.flush()
+            wait_until(lambda: client.get(keys[0]), what="the import to begin")
+            running.kill()
+    else:
+        assert run(start + "bad\n" * (ending == "a bad row")).returncode == 1
+    assert client.getset(keys[0], "night") == b"day"
+    refused = run(whole)
+    assert refused.returncode == 1 and "has not finished" in refused.stderr
+    assert run("key,value\nanother pipe,day\n").returncode == 0
+    if ending == "a kill":
+        remove_checkpoint(refused)
+    assert run(whole, "--missing" if ending == "a kill" else "--from-line=2").returncode == 0
+    assert client.mget(keys) == [b"night", b"day", b"day"] and not os.listdir(os.environ["TMPDIR"])
+
+
 def test_the_last_row_of_each_key_wins_though_an_owner_is_killed(cluster, client):
     def lines(turn):
         return "".join(f"kill:{number},{turn}\n" for number in range(5000))
@@ -192,6 +263,7 @@ def test_an_export_that_was_cut_short_does_not_pass_for_whole(cluster, client):
     for cut in ([], lines[:1], lines[:2], lines[:2] + lines, lines[1:]):
         refused = load(cluster, cut, check=False)
         assert refused.returncode == 1 and "cut short" in refused.stderr and "--from-line" not in refused.stderr
+        remove_checkpoint(refused)
         load(cluster, cut, "--part")
 
 
@@ -218,6 +290,9 @@ def test_an_export_that_was_cut_at_any_byte_is_refused(cluster, client, rows):
 
     def passes(text):
         done = tercet("import", "-", f"--connect={cluster.host}:{cluster.port}", input=text, check=False)
+        assert "has not finished" not in done.stderr
+        for checkpoint in Path(os.environ["TMPDIR"]).iterdir():
+            checkpoint.unlink()
         return done.returncode == 0
 
     assert [size for size in range(len(whole) + 1) if passes(whole[:size])] == [len(whole) - 1, len(whole)]

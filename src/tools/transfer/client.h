@@ -31,6 +31,7 @@ class Client : private StreamHandler {
   Error Answered(std::string_view error) const;
   // For a reply that is no error, and not of the form that `command` has.
   Error Unexpected(std::string_view command) const;
+  Address remote() const { return stream_->remote(); }
   void Succeeded() { failing_since_.reset(); }
 
  private:

@@ -133,6 +133,11 @@ Result<Header> FindHeader(Input& input, const Notice& notice) {
 }
 
 Result<Fields> FieldsOf(std::vector<Cell> cells, const Header& header) {
+  if (std::ranges::equal(cells, header.cells, {}, &Cell::text, &Cell::text)) {
+    return Fail(Code::kInvalid,
+                "it equals the header; remove it if files were joined, or if it is a row, write the header in another "
+                "case, such as KEY,VALUE");
+  }
   Fields fields;
   bool has_value = false;
   for (size_t i = 0; i < std::max(cells.size(), header.cells.size()); ++i) {
@@ -169,16 +174,10 @@ Result<> ReadCsv(Input& input, const LineSink& sink, const Notice& notice) {
     if (!more || !*more) return more.map([](bool) {});
     const uint64_t line = input.number();
     auto cells = Split(input.line(), *header, &input);
-    if (input.passed_over()) continue;
-    if (!cells) return Fail(input.Blame(line, cells.error().message));
-    if (std::ranges::all_of(*cells, IsBlank)) continue;
-    if (std::ranges::equal(*cells, header->cells, {}, &Cell::text, &Cell::text)) {
-      return Fail(input.Blame(line,
-                              "it equals the header; remove it if files were joined, or if it is a row, write the "
-                              "header in another case, such as KEY,VALUE"));
-    }
-    const Result<Fields> fields = FieldsOf(std::move(*cells), *header);
+    if (cells && std::ranges::all_of(*cells, IsBlank)) continue;
+    const Result<Fields> fields = cells ? FieldsOf(std::move(*cells), *header) : Fail(cells.error());
     const Result<Row> row = fields.and_then(&Fields::ToRow);
+    if (!row && input.passed_over()) continue;
     if (!row) return Fail(input.Blame(line, row.error().message));
     if (auto taken = sink(*row, line); !taken) return taken;
   }

@@ -87,21 +87,32 @@ Result<> Importer::ReadFile(Input& input, const LineSink& sink, bool may_be_part
   return ReadCsv(input, take, notice_);
 }
 
-Result<> Importer::LoadFile(Input input, const Start& start, bool may_be_part) {
+// A cluster has many addresses, so only its id names it.
+Result<Target> Importer::FindTarget() {
   // Rows that are sent to a connection which never opens would count as in doubt.
-  if (Result<> ready = writes_.PassOver(start.done).and_then([this] { return cluster_.Await(); }); !ready) return ready;
-  // A cluster has many addresses. Those that do not tell their ids, as to a user without +info, count as one.
+  if (Result<> ready = cluster_.Await(); !ready) return Fail(ready.error());
   const Result<uint64_t> id = ClusterIdOf(cluster_);
   if (!id && id.error().code == Code::kUnavailable && !ErrorHasClause(id.error().message, "answered: NOPERM"))
     return Fail(id.error());
-  const std::string task = fmt::format("{} {}-{}", id.value_or(0), slots_.first, slots_.last);
-  Result<CheckpointFile> saved = CheckpointFile::Open(input, task, start, notice_);
-  if (!saved) return Fail(saved.error());
+  return Target{id.value_or(0), slots_};
+}
+
+Result<> Importer::LoadFile(Input input, const Start& start, bool may_be_part) {
+  const Result<Target> target = writes_.PassOver(start.done).and_then([this] { return FindTarget(); });
+  if (!target) return Fail(target.error());
   CatchInterruption();
   input.PassOverLinesBefore(start.line);
+  std::optional<CheckpointFile> saved;
   uint64_t next_line = start.line;
   uint64_t rows = 0;
   const auto take = [&](const Row& row, uint64_t line) -> Result<> {
+    if (!saved) {
+      const ImportSource source =
+          input.identity() ? ImportSource::OfFile(*input.identity()) : ImportSource::OfPipe(row.key);
+      Result<CheckpointFile> opened = CheckpointFile::Open(source, *target, start, notice_);
+      if (!opened) return Fail(opened.error());
+      saved = std::move(*opened);
+    }
     if (line < start.line || interrupted) return UnlessInterrupted({});
     if (const auto excess = Excess(row.key, row.value.value_or("").size())) return Fail(input.Blame(line, *excess));
     next_line = input.number() + 1;
@@ -111,19 +122,20 @@ Result<> Importer::LoadFile(Input input, const Start& start, bool may_be_part) {
     return Add(row, line);
   };
   Result<> read = UnlessInterrupted(ReadFile(input, take, may_be_part));
-  // That an export was cut short is found only after its last row.
-  const bool all_read = read || read.error().code == Code::kCorrupt;
+  if (!saved) return read;
+  // That is found only after its last row. The next export may have other lines, so none is advised.
+  const bool cut_short = !read && read.error().code == Code::kCorrupt;
   Result<> done = writes_.Finish().and_then([&] { return std::move(read); });
   const Checkpoint checkpoint = CheckpointAt(next_line, start, writes_.DoneOutOfTurn(true));
-  const bool finished = all_read && !writes_.first_open();
-  const bool untouched = start == Start() && loaded() == 0 && !checkpoint.has_doubts();
-  if (finished || untouched) {
+  if (done || (start == Start() && untouched())) {
     saved->Remove();
   } else if (rows > 0 || !saved->inherited()) {
     saved->Save(checkpoint, true);
   }
-  if (finished || checkpoint.without_doubts == Start()) return done;
-  done.error().message += fmt::format(". {}{}", NameDoubts(), checkpoint.HowToGoOn());
+  if (done || checkpoint.without_doubts == Start()) return done;
+  done.error().message += cut_short && !writes_.first_open()
+                              ? saved->HowToBeginAgain()
+                              : fmt::format(". {}{}", NameDoubts(), checkpoint.HowToGoOn());
   return done;
 }
 
@@ -143,10 +155,21 @@ std::string Importer::NameDoubts() const {
                      fmt::join(std::span(lines).first(std::min(lines.size(), kMostNamedLines)), ", "));
 }
 
-Result<> Importer::LoadRedis(Client& redis, RedisWatch& watch) {
-  Result<> read = ReadRedis(
-      redis, watch, slots_, [this](const Row& row) { return Add(row, 0); }, notice_);
-  return writes_.WithDoubts(writes_.Finish()).and_then([&] { return read; });
+Result<> Importer::LoadRedis(Client& redis, uint32_t database, RedisWatch& watch) {
+  Result<CheckpointFile> saved = FindTarget().and_then([&](const Target& target) {
+    return CheckpointFile::Open(ImportSource::OfRedis(redis.remote(), database), target, {}, notice_);
+  });
+  if (!saved) return Fail(saved.error());
+  bool begun = false;
+  const auto take = [&](const Row& row) {
+    if (!std::exchange(begun, true)) saved->Save({}, true);
+    return Add(row, 0);
+  };
+  Result<> read = ReadRedis(redis, watch, slots_, take, notice_);
+  Result<> done = writes_.WithDoubts(writes_.Finish()).and_then([&] { return read; });
+  if (done || untouched()) saved->Remove();
+  if (!done) done.error().message += saved->HowToBeginAgain();
+  return done;
 }
 
 }  // namespace tercet::transfer

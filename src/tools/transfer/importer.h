@@ -18,8 +18,8 @@ class Importer {
   // JSON Lines or CSV. A failure names the line from which to go on, since all rows before it are loaded.
   // SIGINT and SIGTERM then end it as a failure does.
   Result<> LoadFile(Input input, const Start& start, bool may_be_part);
-  // The strings of the database that the client has selected.
-  Result<> LoadRedis(Client& redis, RedisWatch& watch);
+  // The strings of `database`, which the client has selected.
+  Result<> LoadRedis(Client& redis, uint32_t database, RedisWatch& watch);
 
   uint64_t loaded() const { return writes_.applied(); }
   uint64_t skipped() const { return writes_.skipped(); }
@@ -28,6 +28,9 @@ class Importer {
   bool may_delete() const { return may_delete_; }
 
  private:
+  Result<Target> FindTarget();
+  // Whether this run has surely changed no key.
+  bool untouched() const { return loaded() == 0 && writes_.InDoubt().empty(); }
   Result<> ReadFile(Input& input, const LineSink& sink, bool may_be_part);
   // `next_line` is where the rows that have not been added begin.
   Checkpoint CheckpointAt(uint64_t next_line, const Start& start, std::string maybe_sent) const;

@@ -51,7 +51,7 @@ class Input {
   bool empty_export_ = false;
 };
 
-// Gets each row of a file, with the number of the line at which it begins.
+// Gets each sound row of a file, even if it is passed over, with the number of the line at which it begins.
 using LineSink = std::function<Result<>(const Row&, uint64_t line)>;
 
 }  // namespace tercet::transfer

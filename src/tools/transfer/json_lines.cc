@@ -126,10 +126,8 @@ Result<> ReadJsonLines(Input& input, const LineSink& sink, bool may_be_part) {
     if (input.line().find_first_not_of(" \t") == std::string_view::npos) continue;
     LineReader reader;
     const Result<Row> row = reader.Read(input.line());
-    if (!input.passed_over()) {
-      if (!row) return Fail(input.Blame(input.number(), row.error().message));
-      if (auto taken = sink(*row, input.number()); !taken) return taken;
-    }
+    if (!row && !input.passed_over()) return Fail(input.Blame(input.number(), row.error().message));
+    if (Result<> taken = row ? sink(*row, input.number()) : Result<>(); !taken) return taken;
     const std::string_view space = input.line().substr(input.line().rfind('}') + 1);
     if (space.starts_with(kExportBegins) || (may_be_first && row && MayLackItsMark(input, *row))) ++open_exports;
     may_be_first = space.ends_with(kExportEnds);
