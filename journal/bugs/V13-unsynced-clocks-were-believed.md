@@ -1,6 +1,6 @@
 # V13: Clocks that no daemon had synced expired keys early
 
-Area: time. Kind: bug. State: fixed in part.
+Area: time. Kind: bug. State: fixed.
 
 **Found by** a model that compared the promises of two releases. [An earlier page](V13-keys-expired-late-after-fast-clocks.md) has its other half.
 
@@ -24,12 +24,12 @@ settled time that it agrees with, which comes from synced clocks, from nodes tha
 A stop of over five minutes counts only by a clock that the kernel calls synced. Otherwise the time is in doubt until a
 daemon syncs it or an operator confirms it.
 
-## What is left
+## What that left
 
-Machines that have never had a daemon are still believed about a stop of under five minutes. So clocks that all start up
-to five minutes ahead end keys that much early. Two ways to close that were weighed, and neither was built:
+Machines that have never had a daemon were still believed about a stop of under five minutes. So clocks that all started
+up to five minutes ahead ended keys that much early. Two ways to close that were weighed, and at first neither was built:
 
-| Way | Why not yet |
+| Way | Why not |
 |---|---|
 | Ask the operator after every stop of all nodes | Every power cut of virtual machines with no daemon would refuse expiries and stop the archive's seconds until somebody came, though their clocks are nearly always right. |
 | Measure the stop by the boot clock, if the machine has not rebooted | It spares only stops in which no clock can have been reset, so the question above stays. |
@@ -44,4 +44,25 @@ are served. It used to be a day. With a daemon that is gone, it needs that once.
 `TimeDaemon.ADaemonIsWaitedForHoweverLongThatTakes` replaces the test of the timer. `NoTimeDaemon.*` are new. Simulated
 hosts now have a daemon unless a test takes it away. Without one, every test of a long stop met a time in doubt in place
 of its own trigger, and some passed all the same.
-`test_a_start_with_every_clock_ahead_expires_no_key_early` shows what is left.
+
+## The second fix
+
+It is both ways together, as one rule: **a stop counts only if something other than the wall clocks vouches for its
+length.** That is a daemon, an operator, or the boot clock of any one machine that has not rebooted.
+
+A node saves the time of day at which its machine booted, by the cluster's time, in `node/time-booted`. If the wall
+clocks put the boot at the same time after a stop, within 2 s, then the boot clock has run through the stop and they
+have not moved. That needs no id of the boot. The file changes only when the two have drifted by 250 ms.
+
+Nothing less will do after a reboot of all. A stop of one second with clocks four minutes ahead, and a stop of four
+minutes with right clocks, leave the same bytes everywhere, and a key with two minutes to live must be served in one
+and not in the other. Keeping both as bounds would refuse every key near its deadline, for good.
+
+**It costs** machines with no daemon a `tercet confirm-time` after every reboot of all of them, and no longer only after
+five minutes. Until then, keys whose deadline may have passed are refused. **It gains** that a stop of only the
+processes needs none, for up to a day. A folder that 0.6.0 wrote lacks the file, so its first start goes by the old
+five minutes. Otherwise an upgrade by a full stop would ask for an operator.
+
+**Tests.** `NoTimeDaemon.ClocksThatStartMinutesAhead*`, `AStepDuringAStopWithNoReboot*` and
+`AStopNeedsNoOperatorIfOneMachineHasNotRebooted`. They replace `AShortStopNeedsNoOperator`, which pinned the old rule.
+For the same reason, the second stop of `AnOperatorMayVouch*` is now one of the processes alone.

@@ -6,7 +6,8 @@
 namespace tercet {
 
 // What a node remembers of the time across a restart: the last confirmation that it knows of, a time since that, its
-// era, whether it waits for a void time to be replaced, and whether a time daemon kept its wall clock.
+// era, whether it waits for a void time to be replaced, whether a time daemon kept its wall clock, and when its machine
+// booted.
 class ClockMemory {
  public:
   static constexpr Duration kSaveEvery = 5s;
@@ -22,12 +23,17 @@ class ClockMemory {
   }
   bool knows_of_void() const { return knows_of_void_; }
   bool synced() const { return synced_; }
+  // The time of day at the zero of the boot clock, by the last settled time. Zero if there is none.
+  Duration booted() const { return booted_; }
+  // Release 0.6.0 saved a time without that.
+  bool lacked_booted() const { return lacked_booted_; }
 
   // Requires: `count` is above confirmations().
   void NoteConfirmation(uint32_t count, Duration step, UnixMs time_since);
   void RaiseEra(ClockEra era);
   // Unless it must be `fresh`, the time is saved only after kSaveEvery.
   void NoteTime(UnixMs steady, bool fresh);
+  void NoteBooted(Duration booted);
   void NoteVoid(bool knows);
   void NoteSynced(bool synced) { synced_ = synced; }
   // Starts to save what the disk lacks. Call it again and again, since a save may fail.
@@ -40,12 +46,15 @@ class ClockMemory {
   SavedNumber saved_era_;
   SavedNumber saved_void_;
   SavedNumber saved_synced_;
+  SavedNumber saved_booted_;
   UnixMs last_known_;
   Duration step_;
   uint32_t confirmations_;
   ClockEra era_;
   bool knows_of_void_;
   bool synced_;
+  Duration booted_;
+  const bool lacked_booted_;
 };
 
 }  // namespace tercet

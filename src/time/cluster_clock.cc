@@ -100,6 +100,7 @@ void ClusterClock::Poll() {
   if (!agreed()) return;
   Steer();
   Settle();
+  if (settled()) memory_.NoteBooted(times_->steady);
   const UnixMs reached = ToNow(times_->steady - MayLead() - MayHaveSlewed());
   memory_.NoteTime(reached, /*fresh=*/names_seconds() && reached > memory_.last_known());
   WarnOfOwnClock();

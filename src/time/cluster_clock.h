@@ -36,8 +36,8 @@ namespace tercet {
 //
 // Values expire by it, and deadlines may lie years ahead. A step of the clocks is a doubt, which lasts until they are
 // set right or an operator confirms them. After a stop the steady time resumes from the saved one, and the stop counts
-// once no machine can have kept running, unless it is below zero or above kMostBelievedLeap. One above
-// kMostUnsyncedLeap counts only by a clock that a daemon has synced.
+// once no machine can have kept running, unless it is below zero or above kMostBelievedLeap. Something other than the
+// wall clocks must vouch for its length: a daemon that has synced one, or a boot clock that has run through it.
 //
 // The invariants, which TimeSeeds and ConfirmationSeeds check:
 //  1. A deadline passes only once every time that may be right has reached it, and is set by the latest of them.
@@ -59,7 +59,6 @@ class ClusterClock {
   static constexpr Duration kError = 1s;
   static constexpr Duration kMostDrift = 2 * kError;  // A larger difference is a step.
   static constexpr Duration kMostBelievedLeap = 24h;
-  static constexpr Duration kMostUnsyncedLeap = 5min;
   static constexpr Duration kPollEvery = 1s;
   // A confirmed step back of this much begins an era. After a smaller one, the archive's seconds only stand still.
   static constexpr Duration kLeastEraStep = 4s;
@@ -192,6 +191,7 @@ class ClusterClock {
   void Learn(Times theirs, Duration their_wall, Duration own_wall, Duration unconfirmed_for);
   bool Weigh(const Times& theirs, Duration their_wall);
   void Begin(Voters voters = Voters::kAll);
+  bool IsVouchedFor(Duration stop) const;
   void Settle();
   void Believe();
 

@@ -81,6 +81,14 @@ void ClusterClock::Begin(Voters voters) {
   if (last_known != 0) times_->steady = saved;
 }
 
+// If the wall clocks put this machine's boot where it was before the stop, it has not rebooted and they have not moved.
+bool ClusterClock::IsVouchedFor(Duration stop) const {
+  constexpr Duration kBelievedByEarlierReleases = 5min;
+  return stop <= (memory_.lacked_booted() ? kBelievedByEarlierReleases : kMostDrift) ||
+         (OwnClockIsSynced() && OwnClockShows(times_->shown)) ||
+         std::chrono::abs(times_->shown - memory_.booted()) <= kMostDrift;
+}
+
 // A machine that has not been heard may have kept running, and would then know that the clocks are wrong.
 void ClusterClock::Settle() {
   if (!times_->resumed && !times_->provisional) return;
@@ -96,7 +104,7 @@ void ClusterClock::Settle() {
   if (all_heard || runtime_.Now() - waiting_since_ > kMostBelievedLeap) times_->provisional = false;
   const Duration stop = times_->shown - times_->steady;
   if (!times_->resumed || stop < -kMostDrift || stop > kMostBelievedLeap) return;
-  if (stop > kMostUnsyncedLeap && !(OwnClockIsSynced() && OwnClockShows(times_->shown))) return;
+  if (!IsVouchedFor(stop)) return;
   // The saved time may be that old with no stop at all.
   const Duration wait = std::min(stop - ClockMemory::kSaveEvery, kLongestWait);
   const bool none_ran = all_heard || (!one_is_up && runtime_.Now() - waiting_since_ >= wait);

@@ -118,16 +118,5 @@ TEST_F(KnownExpiry, KeysExpireInTheRangeOfAScanOverSlowLinks) {
   }
 }
 
-TEST_F(KnownExpiry, TheWholeClusterStartsWithEveryClockMinutesAheadAndNoTimeDaemon) {
-  ASSERT_EQ(Say("SET k v EX 120"), "OK");
-  for (const std::string& node : cluster.Nodes()) cluster.host(node).SetWallClockBound(std::nullopt);
-  world.RunFor(6s);
-  for (const std::string& node : cluster.Nodes()) cluster.host(node).SetWallClockError(Triggered() ? 4min : 0min);
-  StopAllFor(1s);
-  world.RunFor(10s);
-  SetClocks(cluster.Nodes(), 0s);
-  Promised(Read("k") != Values{std::nullopt}, "a key with over a minute to live is gone");
-}
-
 }  // namespace
 }  // namespace tercet::whole::rests_test

@@ -22,8 +22,3 @@ def test_a_write_in_doubt_holds_up_no_scan_across_slots_that_leaves_its_key_out(
 @known("UC9", seconds=2, strict=True)
 def test_expiring_keys_starve_no_scan_over_slow_links():
     simulate_with_control("KeysExpireInTheRangeOfAScanOverSlowLinks")
-
-
-@known("V13", seconds=1, strict=True)
-def test_a_start_with_every_clock_ahead_expires_no_key_early():
-    simulate_with_control("TheWholeClusterStartsWithEveryClockMinutesAheadAndNoTimeDaemon")

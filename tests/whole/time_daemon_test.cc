@@ -97,7 +97,11 @@ TEST_F(TimeDaemon, AnOperatorMayVouchInThePlaceOfOneThatIsGone) {
   ConfirmTime(cluster);
   world.RunFor(3s);
   ExpectTheRightTime();
-  CutPower(0s);
+  // The daemon is awaited no longer.
+  for (const std::string& node : cluster.Nodes()) cluster.host(node).Kill();
+  world.RunFor(2min);
+  for (const std::string& node : cluster.Nodes()) Start(node);
+  world.RunFor(20s);
   ExpectTheRightTime();
 }
 
@@ -140,9 +144,32 @@ TEST_F(NoTimeDaemon, ALongStopCountsOnceADaemonHasSyncedTheClocks) {
   ExpectTheRightTime();
 }
 
-TEST_F(NoTimeDaemon, AShortStopNeedsNoOperator) {
-  CutPower(0s);
+TEST_F(NoTimeDaemon, ClocksThatStartMinutesAheadExpireNoKeyEarly) {
+  ASSERT_EQ(Say("SET k v EX 240"), "OK");
+  CutPower(2min);
+  EXPECT_THAT(Say("GET k"), HasSubstr("the time is not known"));
+  EXPECT_THAT(Troubles(), HasSubstr("time-in-doubt"));
+  SetClocks(cluster.Nodes(), 0s);
+  ConfirmTime(cluster);
   ExpectTheRightTime();
+}
+
+TEST_F(NoTimeDaemon, AStopNeedsNoOperatorIfOneMachineHasNotRebooted) {
+  for (const std::string& node : cluster.Nodes()) {
+    node == "merge-1" ? cluster.host(node).Kill() : cluster.host(node).CutPower();
+  }
+  world.RunFor(10min);
+  for (const std::string& node : cluster.Nodes()) Start(node);
+  world.RunFor(20s);
+  ExpectTheRightTime();
+}
+
+TEST_F(NoTimeDaemon, AStepDuringAStopWithNoRebootIsDoubted) {
+  for (const std::string& node : cluster.Nodes()) cluster.host(node).Kill();
+  SetDaemon(cluster.Nodes(), 1min, std::nullopt);
+  for (const std::string& node : cluster.Nodes()) Start(node);
+  world.RunFor(20s);
+  EXPECT_THAT(Say("GET brief"), HasSubstr("the time is not known"));
 }
 
 }  // namespace
