@@ -3,6 +3,7 @@
 #include "base/slot.h"
 #include "base/unsent_writes.h"
 #include "gateway/request_run.h"
+#include "resp/commands/known_scripts.h"
 #include "resp/commands/transaction.h"
 #include "resp/commands/versioned.h"
 #include "resp/connection/scan_commands.h"
@@ -195,6 +196,10 @@ bool Dispatcher::Dispatch(Args args, std::string_view text, const Bytes& input) 
       if (connection_tracker_.SetUser(named_->user())) quarantine_check_.OnOtherSender();
     }
     const Command* command = resp::FindCommand(args[0]);
+    if (const auto words = command == nullptr ? resp::CommandOfScript(args) : std::nullopt) {
+      const Bytes encoded(link::CommandText(*words));
+      return Dispatch(*words, encoded.view(), encoded);
+    }
     verdict_ = QuarantineCheck::Verdict::kRun;
     text_ = text;
     if (command != nullptr && command->Takes(args.size())) Judge(*command, args);

@@ -39,12 +39,12 @@ class Table {
         command.number = count++;
         command.timed_from_words = command.works_on_range() ? 0 : kManyWords;
         places_[PlaceOf(command.name)] = &command;
-        if (command.guard == nullptr) all_.push_back(&command);
+        if (!command.name.starts_with("tercet.")) all_.push_back(&command);
       }
     }
   }
 
-  // Those that clients may send.
+  // Those that are meant for clients.
   const std::vector<const Command*>& all() const { return all_; }
   const Command* Find(std::string_view name) const { return name.empty() ? nullptr : places_[PlaceOf(name)]; }
 

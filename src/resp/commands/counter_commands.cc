@@ -10,6 +10,7 @@
 
 #include "resp/commands/cell.h"
 #include "resp/commands/command_table.h"
+#include "resp/commands/known_scripts.h"
 
 namespace tercet::resp {
 namespace {
@@ -35,6 +36,8 @@ void Add(const Call& call, Reply& reply) {
   cell.Amend(Bytes(std::to_string(sum)));
   reply.Integer(sum);
 }
+
+void AddIfLive(const Call& call, Reply& reply) { call.key().live ? Add<1>(call, reply) : reply.Null(); }
 
 // The largest long double has 4,933 digits.
 constexpr size_t kLongestFloat = 5 * kKiB;
@@ -84,6 +87,8 @@ constexpr auto kCounterRows = std::to_array<Command>({
      .summary = "Adds one to an integer."},
     {.name = "incrby", .arity = 3, .group = Group::kWrite, .keys = Keys::kFirst,
      .plan = Checked<ParseDelta<1>, Needs::kValue>, .run = Add<1>, .summary = "Adds to an integer."},
+    {.name = kAddIfLive, .arity = 3, .group = Group::kWrite, .keys = Keys::kFirst,
+     .plan = Checked<ParseDelta<1>, Needs::kValue>, .run = AddIfLive},
     {.name = "decr", .arity = 2, .group = Group::kWrite, .keys = Keys::kFirst, .needs = Needs::kValue, .run = Add<-1>,
      .summary = "Subtracts one from an integer."},
     {.name = "decrby", .arity = 3, .group = Group::kWrite, .keys = Keys::kFirst,

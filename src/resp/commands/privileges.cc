@@ -1,4 +1,5 @@
 #include "resp/commands/privileges.h"
+#include "resp/commands/known_scripts.h"
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <ranges>
@@ -38,7 +39,7 @@ constexpr std::string_view kBlind =
 // Commands that take the right of another. They are how a gateway asks for its clients' SCAN and DBSIZE, and how
 // `tercet delete` deletes the keys that are absent.
 using Form = std::pair<std::string_view, std::string_view>;
-constexpr Form kForms[] = {{"scanfrom", "scan"}, {"countfrom", "dbsize"}, {"willdel", "del"}};
+constexpr Form kForms[] = {{"scanfrom", "scan"}, {"countfrom", "dbsize"}, {"willdel", "del"}, {kAddIfLive, "incrby"}};
 
 std::vector<std::string_view> WordsOf(std::string_view list) {
   std::vector<std::string_view> words;
