@@ -1,6 +1,6 @@
 # LD3. A disk with no byte free left the marks and the saved time stale
 
-Area: log. Kind: bug. State: fixed in part.
+Area: log. Kind: bug. State: fixed.
 
 **Found by** a model testing hardware faults, from reading.
 
@@ -15,7 +15,10 @@ The marks outgrow a sector, so they get `node/marks-spare`, whose room is taken 
 
 **Cost.** A file of version 4, of at least 8 KiB and four to eight times the size of the marks.
 
-**Limits.** Marks that more than double while the disk is full may outgrow the spare. A file system that copies on write may refuse a write in place. The last saved marks then stay.
-Restarts of peers can't do that: at most 64 of their marks, about 2 KiB, gather before the old ones are forgotten. It takes a cluster, or this node's share of the logs, that more than doubles while this disk has no byte free. That was reasoned, and is not fixed.
+**What that left.** Marks that more than doubled while the disk was full outgrew the spare. It took a cluster, or this node's share of the logs, that grew so much meanwhile.
 
-**Tests.** `FailingDisk.ANodeWithNoByteFreeStillSavesTheTime`, `SpareFile.*`, and `FullKeeper.ExposesOldImagesAfterItsOwnRestart`, which read the old value before the fix.
+**The second fix** sizes the spare by what the marks can become, and not only by what they are. A cluster's shards never change in number, so it has room for a commit of each, and for the marks of six processes a shard, up to 4,096. That is 16 KiB for 16 shards, and 512 KiB for 1,024. Growing it before shards arrive, as we had planned, is too late on a disk that is already full.
+
+**Limit.** A file system that copies on write may refuse a write in place. The last saved marks then stay.
+
+**Tests.** `FailingDisk.ANodeWithNoByteFreeStillSavesTheTime`, `SpareFile.*`, `FullKeeperOfManyShards.*`, and `FullKeeper.ExposesOldImagesAfterItsOwnRestart`, which read the old value before the fix.

@@ -54,9 +54,9 @@ Result<> WriteSpare(Disk& disk, const FileWithSpare& file, std::string_view cont
   return (*spare)->Write(turn % 2 * half, bytes).and_then([&] { return (*spare)->Sync(); });
 }
 
-// Leaves room for the content to double. A spare that has a second name is part of somebody's copy.
-Result<> GrowSpare(Disk& disk, const FileWithSpare& file, uint64_t content_bytes) {
-  const uint64_t half = std::bit_ceil(std::max(2 * (sizeof(SpareHeader) + content_bytes), kDiskBlockBytes));
+// A spare that has a second name is part of somebody's copy.
+Result<> GrowSpare(Disk& disk, const FileWithSpare& file, uint64_t bytes) {
+  const uint64_t half = std::bit_ceil(std::max(sizeof(SpareHeader) + bytes, kDiskBlockBytes));
   const auto spare = disk.Open(SparePath(file), OpenMode::kWrite);
   if (!spare) return Fail(spare.error());
   if ((*spare)->Links().value_or(1) > 1) return disk.Remove(SparePath(file));
@@ -68,9 +68,10 @@ Result<> GrowSpare(Disk& disk, const FileWithSpare& file, uint64_t content_bytes
 
 }  // namespace
 
-Result<> FileWithSpare::Write(Disk& disk, std::string_view content) const {
+Result<> FileWithSpare::Write(Disk& disk, std::string_view content, uint64_t foreseen_bytes) const {
   Result<> written = WriteSmallFile(disk, folder, name, version, content);
-  if (written) std::ignore = GrowSpare(disk, *this, content.size());  // The next write tries again.
+  // The next write tries again.
+  if (written) std::ignore = GrowSpare(disk, *this, std::max(2 * content.size(), foreseen_bytes));
   return written || written.error().code != Code::kNoSpace ? written : WriteSpare(disk, *this, content);
 }
 

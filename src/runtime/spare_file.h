@@ -19,7 +19,8 @@ struct FileWithSpare {
   uint32_t version;
 
   // As WriteSmallFile. It fails with kNoSpace only if the spare is missing, or `content` has outgrown it.
-  Result<> Write(Disk& disk, std::string_view content) const;
+  // The spare gets room for the content to double, and for at least `foreseen_bytes`.
+  Result<> Write(Disk& disk, std::string_view content, uint64_t foreseen_bytes = 0) const;
   // As ReadSmallFile.
   Result<Bytes> Read(Disk& disk) const;
 };

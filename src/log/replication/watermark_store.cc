@@ -15,6 +15,14 @@ constexpr FileWithSpare kFile{"node", "marks", 1};
 constexpr Duration kSaveEvery = 500ms;
 constexpr size_t kSpareMarks = 64;
 
+// A node with a full disk may yet be given every shard, each with other peers.
+uint64_t MostBytesFor(size_t shards) {
+  constexpr size_t kMostEntryBytes = 32;
+  constexpr size_t kMarksOfAShard = 6;  // The parties of its epoch and of a proposal.
+  constexpr size_t kMostMarks = 4096;   // Four processes for each of 1,000 machines.
+  return kMostEntryBytes * (shards + std::min(kMarksOfAShard * shards, kMostMarks) + kSpareMarks);
+}
+
 }  // namespace
 
 WatermarkStore::WatermarkStore(Runtime& runtime, const ClusterMap& map, const Identity& identity,
@@ -97,7 +105,10 @@ Duration WatermarkStore::Save() {
   saving_ = true;
   std::string bytes = Encode(content);
   runtime_.Compute(
-      Pool::kCopy, [&disk = runtime_.disk(), bytes = std::move(bytes)] { return kFile.Write(disk, bytes); },
+      Pool::kCopy,
+      [&disk = runtime_.disk(), bytes = std::move(bytes), most = MostBytesFor(map_.shards.size())] {
+        return kFile.Write(disk, bytes, most);
+      },
       life_.Bind([this, content = std::move(content)](const Result<>& saved) mutable {
         saving_ = false;
         if (!saved) return ReportDiskError(runtime_, saved.error());
