@@ -21,7 +21,7 @@ No second from where they parted is then offered. The backup that sweeps the arc
 | Audits read the catalog when they meet another chain | We built that first. They look only at log after their own base, so they missed a copy that had stopped by then, while readers refused the archive. And a large archive is audited no more often than it is swept. |
 | A backup proves each rival chain by its own log, and leaves a mark | That is exact, but it needs a new kind of object, and a trial copy must write nothing. |
 
-**What it can't tell.** If one of the two stops within seconds, with a shorter log and the lower epoch in every shard, its chains look like the other's past. That is the case of [a cluster that has moved](RV2-a-copy-wrote-into-the-originals-archive.md), and the one that stopped says so when it starts again.
+**What that could not tell.** If one of the two stopped within seconds, with a shorter log and the lower epoch in every shard, its chains looked like the other's past. That is the case of [a cluster that has moved](RV2-a-copy-wrote-into-the-originals-archive.md), and the one that stopped says so when it starts again.
 
 **Tried by another model,** with two real clusters side by side on one folder.
 
@@ -30,3 +30,18 @@ No second from where they parted is then offered. The backup that sweeps the arc
 - No sound archive was refused, in three returns to the same images, after kills and pauses, or in the archive's simulated tests with other seeds. Only reasoned: the second rule could err before format 5, if the clocks are set back while a chain's first base is being written.
 
 **Tests.** `TwoHistoriesInTwoChains.*`, with nine pairs of loads. All fail without the fix, but none needs the second rule. `FindFork.*` does.
+
+## The second fix
+
+**A chain records the lineage that its backup knew when it began,** which is the epoch at each index of its log. A point of another chain at such an index, with another epoch, is of another history. That is the proof by which a backup goes on with a chain, now made by every reader. It needs no mark, no new kind of object, and no backup that happens to look.
+
+| Other way | Why not |
+|---|---|
+| Count any fall of the time, and not only one of 5 s | It misses a copy that ended before the original's first second |
+| Take two epochs with one number for two histories | It misses an original that has failed over once |
+
+**Cost.** About 15 bytes in each base for each epoch that the backup has seen. Older programs ignore the field.
+
+**Limits.** The lineage reaches back to the last hand-off before the epoch in which the backup began to ship the shard. To be missed now, the original must also have handed off, changed its epoch and changed or restarted its backup in every shard, with no backup reading the copy's chains meanwhile. The feed still serves a copy's changes until the fork shows, since until then the copy is a cluster that has moved.
+
+**Tests.** `ShortLivedCopy.*` and `FindFork.GoesByTheLineageWhereThatReaches`.

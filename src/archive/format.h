@@ -24,6 +24,12 @@ struct Label {
   friend bool operator==(const Label&, const Label&) = default;
 };
 
+// Where an epoch's records begin in a shard's log. A zero epoch stands for those that a salvage gave up.
+struct EpochStart {
+  Epoch epoch;
+  LogIndex first = 0;
+};
+
 // A stretch of one shard's log that is archived with no gap. After a break the shard begins another.
 struct Chain {
   uint64_t id = 0;
@@ -43,6 +49,8 @@ struct Chain {
   UnixMs highest_fall = 0;       // and this is the most that they had shown before any such step.
   ClockEra era = 0;              // Of all its seconds.
   ClockEra era_before_hole = 0;  // Of the last second before them that can be read.
+  // Of the log up to `timed_after`, as far back as its backup knew. Releases before 0.7.0 leave it out.
+  std::vector<EpochStart> lineage;
 };
 
 // A point in a chain.

@@ -15,12 +15,23 @@ bool OutOfOrder(const Position& earlier, const Position& later) {
   return earlier.second > later.second || (later.epoch != Epoch{} && earlier.epoch > later.epoch);
 }
 
+// The epoch of the record `index` in the log that leads to `point`. Zero if that is not known.
+Epoch EpochBefore(const ChainPoint& point, LogIndex index) {
+  const std::vector<EpochStart>& lineage = point.chain.lineage;
+  const auto next = std::ranges::upper_bound(lineage, index, {}, &EpochStart::first);
+  if (next == lineage.begin()) return {};
+  const bool may_be_later = index > point.chain.timed_after && point.position.epoch != lineage.back().epoch;
+  return may_be_later ? Epoch{} : std::prev(next)->epoch;
+}
+
 // The clocks can be set back between a chain and its successor, but not between two that succeed the same one.
 bool OutOfOrder(const ChainPoint& earlier, const ChainPoint& later) {
   const auto& [one, at] = earlier;
   const auto& [other, then] = later;
   if (one.id == other.id || at.index > then.index || then.epoch == Epoch{} || at.epoch == then.epoch) return false;
-  return (one.salvaged == other.salvaged && at.epoch > then.epoch) ||
+  const Epoch own = EpochBefore(later, at.index);
+  const bool is_foreign = at.epoch != Epoch{} && own != Epoch{} && own != at.epoch;
+  return (one.salvaged == other.salvaged && (at.epoch > then.epoch || is_foreign)) ||
          (one.previous == other.previous && one.era == other.era && SetBack(at.second, then.second));
 }
 

@@ -22,7 +22,7 @@ class ArchiveHistory : public SalvageScript {
     sim::FakeEtcd::Image etcd;
   };
 
-  ArchiveHistory() : SalvageScript({.shards = 8, .writes = 3, .backups = 2}) {}
+  explicit ArchiveHistory(uint32_t shards = 8) : SalvageScript({.shards = shards, .writes = 3, .backups = 2}) {}
 
   nlohmann::json Status() { return cluster.Status().value().at("archive"); }
   void PutAll(const std::string& value) {
@@ -231,6 +231,56 @@ TEST_P(TwoHistoriesInTwoChains, AreNamedByReadersAndByStatus) {
   EXPECT_THAT(cluster.Status().value().at("troubles").dump(), HasSubstr("this cluster never had"));
   EXPECT_LT(archive.Times().back().last, shared + 400 * kSecondMs);
   EXPECT_EQ(ValueIn(archive.Export(shared)), "shared");
+}
+
+class ShortLivedCopy : public ArchiveHistory, public testing::WithParamInterface<int> {
+ protected:
+  ShortLivedCopy() : ArchiveHistory(1) {}
+};
+// Each draws other nonces, so that in some the copy has the lower epoch.
+INSTANTIATE_TEST_SUITE_P(AfterSeconds, ShortLivedCopy, testing::Range(400, 406), testing::PrintToStringParamName());
+
+// The original's log has passed the end of the copy's by the time of its first base.
+TEST_P(ShortLivedCopy, DoesNotPassForTheOriginalsPast) {
+  ASSERT_TRUE(Succeeded(archive.Start()));
+  PutAll("shared");
+  const UnixMs shared = archive.AwaitPresent().value();
+  const ColdCopy copy = StopAndCopy();
+  const sim::DiskImage fork = archive.drive().Save();
+  world.RunFor(GetParam() * 1s);
+  StartFrom(copy);
+  PutAll("trial");
+  const UnixMs of_copy = archive.AwaitPresent().value();
+  StopAndCopy();
+  sim::DiskImage both = archive.drive().Save();
+
+  archive.drive().Restore(fork);
+  archive.drive().faults().open_fails = true;
+  StartFrom(copy);
+  for (int i = 0; i < 100; ++i) PutAll("real");
+  archive.drive().faults() = {};
+  ASSERT_TRUE(Succeeded(archive.AwaitPresent()));
+  sim::DiskImage own = archive.drive().Save();
+  own.files.merge(both.files);
+  archive.drive().Restore(own);
+  EXPECT_THAT(ValueIn(archive.Export(of_copy)), HasSubstr("two histories"));
+  EXPECT_EQ(ValueIn(archive.Export(shared)), "shared");
+}
+
+TEST(FindFork, GoesByTheLineageWhereThatReaches) {
+  const archive::Chain later{.id = 2, .timed_after = 50, .lineage = {{{1, 1}, 10}, {{}, 20}, {{2, 7}, 30}}};
+  const auto forks = [&later](LogIndex index, Epoch epoch, Epoch last) {
+    const std::vector<archive::ChainPoint> points{{{.id = 1}, {.index = index, .epoch = epoch}},
+                                                  {later, {.index = 90, .epoch = last}}};
+    return archive::FindFork(points).has_value();
+  };
+  EXPECT_FALSE(forks(9, {1, 0}, {2, 7}));
+  EXPECT_FALSE(forks(19, {1, 1}, {2, 7}));
+  EXPECT_FALSE(forks(25, {1, 1}, {2, 7}));
+  EXPECT_TRUE(forks(30, {1, 1}, {2, 7}));
+  EXPECT_TRUE(forks(60, {2, 3}, {2, 7}));
+  EXPECT_TRUE(forks(50, {2, 3}, {4, 1}));
+  EXPECT_FALSE(forks(60, {3, 3}, {4, 1}));
 }
 
 TEST(FindFork, GivesTheLastSecondThatBothChainsGoOnFrom) {

@@ -200,6 +200,7 @@ void ShippedShard::BeginChain(const Follower& follower) {
               .salvaged = follower.opening().checkpoint.salvaged,
               .after = follower.covered(),
               .timed_after = follower.commit()};
+  for (const Span& span : history_.spans) chain.lineage.push_back({span.epoch, span.first});
   if (writer_) {
     writer_->Precede(chain);
     context_.waiting_bytes -= writer_->waiting_bytes();
