@@ -30,3 +30,5 @@ After those 5 s, most wall clocks name the seconds, if they put the stop at five
 **Cost.** It needs format version 6. If most clocks are ahead at the start, a standby cluster's time is ahead by as much, which is five minutes at most, until the late node answers. A node remembers the seconds that it presumed only in RAM. So if all stop again during the doubt and the time then falls, no era begins, and readers must infer the fall from the seconds ([ZA4](ZA4-steps-that-begin-no-era.md)). A stop of over five minutes is a hole as before.
 
 **Tests.** `ArchivePowerCut.UnderLoadLeavesNoHole`, which failed before the first fix with a node 2 s late, and before the second with one 10 s late. `ArchiveRestart.WithClocksThatALateNodeProvesWrong*`.
+
+The expected failure ran with a debt limit of 16 MiB, and its successor had inherited 256 MiB from its fixture. It has 16 MiB again. That took no further change of the product: all five cases pass, also with ten other seeds.

@@ -11,7 +11,7 @@ namespace {
 
 class ArchiveRestart : public SalvageScript {
  protected:
-  ArchiveRestart() : SalvageScript(Roomy()) {}
+  explicit ArchiveRestart(const Shape& shape = Roomy()) : SalvageScript(shape) {}
 
   static Shape Roomy() {
     Shape shape{.writes = 3};
@@ -111,7 +111,10 @@ TEST_F(ArchiveRestart, OfAllButOneMachineGivesNoWriteToAnEarlierSecond) {
   EXPECT_TRUE(Succeeded(diary->CheckAll(archive, 1, 2s)));
 }
 
-class ArchivePowerCut : public ArchiveRestart, public testing::WithParamInterface<int> {};
+class ArchivePowerCut : public ArchiveRestart, public testing::WithParamInterface<int> {
+ protected:
+  ArchivePowerCut() : ArchiveRestart({.writes = 3}) {}
+};
 INSTANTIATE_TEST_SUITE_P(LastNodeLateByMs, ArchivePowerCut, testing::Values(0, 500, 2000, 10000, 60000),
                          testing::PrintToStringParamName());
 
