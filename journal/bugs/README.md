@@ -16,7 +16,6 @@ Each page says what was tried, or that nothing was. The [README](../../docs/know
 | R71 | [The bound for naming a thin link holds on most seeds only](R71-a-thin-link-may-first-pass-for-an-outage.md) |
 | R75 | [Random seeds missed some planted faults](R75-faults-that-only-scripts-catch.md) |
 | K37 | [A restore can't go on once its second has expired](K37-a-restore-outlasted-its-second.md) |
-| FW1, FW2 | [Frameworks that hide a refusal](FW1-FW2-frameworks-that-hide-a-refusal.md) |
 | V10 | [A frozen node is found late](V9-V10-the-price-of-calm-under-overload.md) |
 | KB5 and others | [Open bugs that were found in the records](KB-open-bugs-from-the-records.md) |
 | XC1, REC1 | [Quick hand-offs outran a backup](XC1-quick-hand-offs-outran-a-backup.md) |
@@ -58,7 +57,6 @@ Each page says what was tried, or that nothing was. The [README](../../docs/know
 | TOOL6 | [The feed shows gaps where the archive has no hole](TOOL6-the-feed-shows-gaps-where-the-archive-has-no-hole.md) |
 | QR5 | [A second loss forgets the first](QR5-a-second-loss-forgets-the-first.md) |
 | STV1 | [A starved cluster serves less than with 0.6.0](STV1-a-starved-cluster-serves-less-than-before.md) |
-| TB5 | [Another user's import misses the checkpoint](TB5-another-user-misses-an-imports-checkpoint.md) |
 
 ## Fixed in part
 
@@ -104,7 +102,6 @@ The case that first showed each of these no longer does, or only a part of it. I
 | V5 | [Writes passed refusals (also V6, SU4, SU5 and HI3)](V5-writes-passed-refusals.md) |
 | UC5, UC9 | [Deadlines beside a page refused it, and expiry stretched a scan past its limit](UC5-UC9-scans-beside-deadlines.md) |
 | memory-limit | [Huge requests took a node past a small container's limit](memory-limit-huge-requests-passed-a-small-container.md) |
-| LD3 | [A disk with no byte free left the marks and the saved time stale](LD3-a-full-disk-left-the-marks-stale.md) |
 | V13 | [Keys expired late once fast clocks were put right](V13-keys-expired-late-after-fast-clocks.md) |
 | H5 | [A leader that was cut from some nodes kept its lease](H5-a-cut-off-leader-keeps-its-lease.md) |
 | H15 | [A merge node that could take no file kept its shards for ever](H15-a-merge-node-that-could-take-no-file.md) |
@@ -121,14 +118,12 @@ The case that first showed each of these no longer does, or only a part of it. I
 | PR1 to PR5, FN1, FN2 | [The sender's fence refused innocent writes](PR1-PR5-the-fence-refused-innocent-writes.md) |
 | ST2 to ST7 | [What the fixes of time left, and what they cost](ST2-ST7-what-the-fixes-of-time-left.md) |
 | TF1 | [The feed could miss changes in silence](TF1-silent-misses-of-the-feed.md) |
+| FW1, FW2 | [Frameworks that hide a refusal](FW1-FW2-frameworks-that-hide-a-refusal.md) |
 | ZA4 | [A step back that begins no era can mix a second, or end the archive's seconds](ZA4-steps-that-begin-no-era.md) |
 | KB11 | [Work grew with the square of a shard's files, and all manifests took one turn](KB11-work-grew-with-the-square-of-a-shards-files.md) |
-| KB2 | [A second run of a killed import overwrites later writes](KB2-a-killed-import-is-run-again.md) |
 | KB41 | [A swamped node got its shards back before it was named](KB41-a-swamped-node-got-its-shards-back-unnamed.md) |
-| OT1 | [A rollback brings back a key that a client has since expired](OT1-a-rollback-revives-a-key-that-was-expired.md) |
 | QR3 | [A probe quarantines a finished batch](QR3-a-probe-quarantines-a-finished-batch.md) |
 | QR6 | [A long remote pipeline passed its refusal](QR6-a-long-remote-pipeline-passed-its-refusal.md) |
-| V13 | [Clocks that no daemon had synced expired keys early](V13-unsynced-clocks-were-believed.md) |
 | TE2 | [One dead write node stopped the archive for five minutes after a long outage](TE2-a-dead-node-stopped-the-archive.md) |
 
 ## With no page of their own
@@ -768,3 +763,8 @@ Many of these pages end with a narrower case that is left.
 | WIDE5 | [Slow owners prolonged a quarantine](WIDE5-slow-owners-prolonged-a-quarantine.md) |
 | WIDE8 | [A returning zone's stale suspicions got live nodes found down](WIDE8-a-returning-zone-accused-live-nodes.md) |
 | TE1 | [Nobody stood in for a backup on a thin link](TE1-nobody-stood-in-for-a-thin-link.md) |
+| TB5 | [Another user's import misses the checkpoint](TB5-another-user-misses-an-imports-checkpoint.md) |
+| KB2 | [A second run of a killed import overwrites later writes](KB2-a-killed-import-is-run-again.md) |
+| OT1 | [A rollback brings back a key that a client has since expired](OT1-a-rollback-revives-a-key-that-was-expired.md) |
+| V13 | [Clocks that no daemon had synced expired keys early](V13-unsynced-clocks-were-believed.md) |
+| LD3 | [A disk with no byte free left the marks and the saved time stale](LD3-a-full-disk-left-the-marks-stale.md) |
