@@ -16,7 +16,7 @@ namespace tercet {
 // Names a request to whoever submitted it. The upper half names its connection, but for the top bit.
 using Ticket = uint64_t;
 
-// The write comes in a stream that keeps kFarBeat, and may wait for that.
+// The write comes in a stream that keeps a far beat, and may wait for the rest of its round.
 inline constexpr Ticket kAtFarBeat = Ticket{1} << 63;
 
 inline uint32_t ConnectionOf(Ticket ticket) { return static_cast<uint32_t>((ticket & ~kAtFarBeat) >> 32); }
@@ -116,6 +116,8 @@ class Backend {
   virtual bool accepting() const = 0;
   // Whether writes now wait for the beat, and are few enough to lose nothing by arriving just before it.
   virtual bool keeps_beat() const { return false; }
+  // The far beat that this node would have its gateways keep. Zero if it takes no writes.
+  virtual Duration far_beat() const { return {}; }
   // Whether this node owns the slot and its log is committing.
   virtual bool Serves(Slot slot) = 0;
   virtual TimeOfDay Time() = 0;

@@ -251,8 +251,10 @@ class Gateway::Impl final : Switchboard {
     context_.runtime.Count("gateway.reads", std::exchange(context_.reads, 0));
     NoteSettled();
     bool suspects = false;
-    context_.far_links = context_.far_links_written = 0;  // Their ticks count them.
+    context_.far_links = context_.far_links_written = context_.far_links_dear = 0;  // Their ticks count them.
     link_pools_.Tick();
+    context_.far_beat = FarBeatFor(context_.far_links_written, context_.far_links_dear);
+    if (context_.beat() == kLongFarBeat) context_.runtime.Count("gateway.ticks_at_long_beat");
     link_pools_.ForEach([&suspects](const LinkPool& link_pool) { suspects |= link_pool.suspects_a_node(); });
     RefreshSlotTable(suspects);
     Balance();

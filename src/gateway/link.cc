@@ -117,6 +117,7 @@ bool Link::OnFrame(const link::Frame& frame, const Bytes& input) {
   hailing_ = asking_for_slot_table_ = false;
   if (header.kind == kSlotTable) return Learn<resp::SlotTable>(header, input.Share(frame.body));
   if (header.kind == kSlotTableStep) return Learn<resp::SlotTableStep>(header, input.Share(frame.body));
+  if (header.mark != 0) dear_ = header.mark > static_cast<uint64_t>(kFarBeat / 1ms);
   return header.kind == kBeat;
 }
 
@@ -236,7 +237,9 @@ void Link::Tick() {
   if (idle) output_->Shrink();
   if (far_ && idle_ticks_ < kTicksBeforeRest) {
     ++context_.far_links;
-    context_.far_links_written += (flags_sent_ & link::kWrites) != 0 ? 1 : 0;
+    const bool written = (flags_sent_ & link::kWrites) != 0;
+    context_.far_links_written += written ? 1 : 0;
+    context_.far_links_dear += written && dear_ ? 1 : 0;
   }
   if (requests_ != replies_ || hailing_) ++silent_ticks_;
   if (SilentTooLong()) {

@@ -136,6 +136,7 @@ class Link final : StreamHandler {
   std::string error_;
   bool retiring_ = false;
   bool far_ = false;
+  bool dear_ = false;       // Its node has asked for the long far beat.
   uint8_t flags_sent_ = 0;  // By any request.
 
   uint64_t requests_ = 0;

@@ -22,10 +22,16 @@ inline constexpr Duration kStreamLingers = 32ms;
 
 // Across machines, each round of a thread with many links makes a thin packet on each, and one more from each owner to
 // each of its standbys. Where packets are dear, that delays a pipeline as much as a longer wait. So with this many
-// links that are in use and far, a stream keeps kFarBeat: in the rounds, in its owners' flushes and in their replies.
+// links that are in use and far, a stream keeps a far beat in its rounds, which its owners' flushes and replies follow.
 // On a near link the wait would outweigh all else. See journal/far-links.md.
 inline constexpr size_t kManyFarLinks = 8;
 inline constexpr Duration kFarRoundTrip = 1ms;
+
+// Owners at which packets are `dear` ask for the long beat. A pipeline waits for its slowest owner, so a third of them
+// are enough. All gateways hear the same owners, and so choose alike. An owner of an older release never asks.
+inline Duration FarBeatFor(size_t owners, size_t dear) {
+  return dear > 0 && 3 * dear >= owners ? kLongFarBeat : kFarBeat;
+}
 
 // Such a thread also knows a stream by its rate: one write for each link to an owner and each beat. Otherwise quicker
 // commits would leave it too few under way, and each would travel alone. The samples are long, so as to see that

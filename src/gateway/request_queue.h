@@ -199,7 +199,7 @@ class RequestQueue {
     return context_.streaming && (patient_ || (pending.writes() && room_.awaits_any()));
   }
   Urgency UrgencyOf(bool writes, bool awaited) const {
-    if (in_round_) return writes ? Urgency::kByBeat : Urgency::kNow;
+    if (in_round_) return writes || context_.keeps_far_beat() ? Urgency::kByBeat : Urgency::kNow;
     return awaited ? Urgency::kNow : Urgency::kNextRound;
   }
 

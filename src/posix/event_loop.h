@@ -20,6 +20,7 @@ namespace tercet::posix {
 
 Instant BootClock();
 Duration ThreadCpuTime();
+Duration ThreadUserTime();
 
 // One turn: ready descriptors, tasks from other threads, due timers, posted tasks, and last the output.
 // Only Submit and Stop may be called from other threads.
@@ -45,6 +46,8 @@ class EventLoop {
   // For this long, the descriptor does not wake the loop, which looks at it only once in each `beat` of the
   // wall clock, early enough to be done by its end. Zero ends that. Requires: it is watched, for these events.
   void WatchAtBeats(int fd, uint32_t events, Watcher& watcher, Duration length, Duration beat);
+  // Whether such a look goes on in the next turn.
+  bool mid_look() const { return !looked_rest_.empty(); }
 
   // Holds a loop that would wake more often than this, for long, to one turn in each `gap`.
   void SpaceTurns(Duration gap) { turn_gap_ = gap; }

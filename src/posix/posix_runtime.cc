@@ -84,10 +84,11 @@ class Impl final : public PosixRuntime {
   Instant Now() override { return BootClock(); }
   Duration WallClock() override { return std::chrono::system_clock::now().time_since_epoch(); }
   Duration LoopCpuTime() override { return posix::ThreadCpuTime(); }
+  Duration LoopUserTime() override { return posix::ThreadUserTime(); }
   Duration LoopBusyTime() override {
     return busy_time_.Note(loop_->BusyTime(), posix::ThreadCpuTime() + ReadThreadQueueTime());
   }
-  LoopTurn CurrentTurn() override { return {loop_->turn_number(), loop_->TurnLength()}; }
+  LoopTurn CurrentTurn() override { return {loop_->turn_number(), loop_->TurnLength(), loop_->mid_look()}; }
   MachineTimes MachineCpuTimes() override { return ReadMachineTimes(); }
 
   // The kernel starts the bound at its highest value, and lets it grow back to that if no daemon lowers it. The flag

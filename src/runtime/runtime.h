@@ -34,6 +34,8 @@ enum class Severity : uint8_t { kDebug, kInfo, kWarning, kError };
 struct LoopTurn {
   uint64_t number = 0;  // From 1.
   Duration length{};    // So far.
+  // The input that waited for a beat takes several turns, and more of it follows. See Stream::ReadAtBeats.
+  bool mid_round = false;
 };
 
 using Counters = std::map<std::string, uint64_t, std::less<>>;
@@ -54,6 +56,8 @@ class Runtime {
   virtual std::optional<Duration> WallClockBound() { return std::nullopt; }
   // The CPU time that the event loop has used so far.
   virtual Duration LoopCpuTime() = 0;
+  // The part of that which was not in the kernel. It is sampled, and so right only over seconds.
+  virtual Duration LoopUserTime() { return LoopCpuTime(); }
   // For how long it has had work so far, whether it ran, waited for a core or had its core stolen.
   virtual Duration LoopBusyTime() = 0;
   // Work that may be long asks a TurnShare, which judges by this.

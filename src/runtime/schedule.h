@@ -10,6 +10,8 @@ namespace tercet {
 inline constexpr Duration kFlushBeat = 4ms;
 // Or at this one, if its gateways spread it over many far nodes. See gateway/pacing.h.
 inline constexpr Duration kFarBeat = 2 * kFlushBeat;
+// The far beat where packets are dear. See shard/write/packet_cost.h.
+inline constexpr Duration kLongFarBeat = 2 * kFarBeat;
 
 // How long ago the wall clock showed a multiple of `period`. So machines whose clocks agree keep the same beat.
 inline Duration SinceBeat(Runtime& runtime, Duration period) {

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/hash.h"
+#include "runtime/schedule.h"
 
 namespace tercet::sim {
 
@@ -32,6 +33,12 @@ class Socket::Handle final : public Stream {
     if (std::exchange(socket_->input_paused_, paused) && !paused) OfferAgain();
   }
   void Expect(size_t bytes) override { socket_->expected_ = bytes; }
+  // Input may wait but need not, and does so only for a far beat.
+  void ReadAtBeats(Duration length, Duration beat) override {
+    socket_->at_beats_until_ = beat >= kFarBeat ? socket_->scheduler_.now() + length : Instant();
+    socket_->beat_ = beat;
+    if (beat < kFarBeat && socket_->awaits_beat_) socket_->RequestRead(0us);
+  }
   Duration least_round_trip() const override {
     if (!socket_->peer_) return {};
     const HostId near = socket_->host_;
@@ -202,7 +209,15 @@ void Socket::Receive(Packet packet) {
   } else {
     received_ += packet.bytes;
   }
-  RequestRead(0us);
+  scheduler_.now() < at_beats_until_ ? ReadAtNextBeat() : RequestRead(0us);
+}
+
+void Socket::ReadAtNextBeat() {
+  if (std::exchange(awaits_beat_, true)) return;
+  loop_.After(beat_ - scheduler_.now().time_since_epoch() % beat_, [self = shared_from_this()] {
+    self->awaits_beat_ = false;
+    self->Read();
+  });
 }
 
 void Socket::RequestRead(Duration delay) {

@@ -57,6 +57,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   void Receive(Packet packet);
 
   void RequestRead(Duration delay);
+  void ReadAtNextBeat();
   void Read();
   void TakeInput(size_t size);
   void Finish(const Error& why);
@@ -92,6 +93,9 @@ class Socket : public std::enable_shared_from_this<Socket> {
   bool offer_again_ = false;
   bool input_paused_ = false;
   bool read_requested_ = false;
+  Instant at_beats_until_;
+  Duration beat_{};
+  bool awaits_beat_ = false;
 };
 
 }  // namespace tercet::sim

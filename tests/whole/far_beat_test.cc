@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <set>
 
 #include "whole/harness/gateway_script.h"
 
@@ -58,6 +59,43 @@ TEST_F(FarBeat, HalvesAStreamsFlushes) {
   const uint64_t beats = 8 * (400ms / kFarBeat);
   EXPECT_LE(world.counter("write.flushes") - flushes, beats + beats / 10);
   EXPECT_LT(most_unanswered / kWritesInStep * 500us, 2 * kRoundTrip + 2 * kFarBeat + kFlushBeat);
+}
+
+TEST_F(FarBeat, NoRoundWaitsForAnOwnersBeatWhateverItsClock) {
+  PutHostsApart();
+  Duration error{};
+  for (const std::string& name : cluster.Nodes()) cluster.host(name).SetWallClockError(error += 1ms);
+  WarmUp();
+  std::vector<Duration> waits;
+  Stream(400ms, [&] { waits.emplace_back((sent - app.replies_waiting()) / kWritesInStep * 500us); });
+  std::ranges::sort(waits);
+  // Half a beat for its round, two round trips, and under a beat for the sync and all else.
+  EXPECT_LT(waits[waits.size() / 2], kFarBeat / 2 + 2 * kRoundTrip + kFarBeat);
+}
+
+class LongFarBeat : public FarBeat {
+ protected:
+  // Their loops wait for a core far longer than they run.
+  void Starve(size_t owners) {
+    std::set<std::string> names;
+    for (ShardId shard = 0; names.size() < owners; ++shard) names.insert(cluster.OwnerOf(cluster.TagIn(shard)));
+    for (const std::string& name : names) cluster.host(name).ChargeForCpu({.per_event = 5us, .core_percent = 3});
+  }
+  uint64_t TicksAtIt(Duration length) {
+    const uint64_t ticks = gateway.counter("gateway.ticks_at_long_beat");
+    Stream(length);
+    return gateway.counter("gateway.ticks_at_long_beat") - ticks;
+  }
+};
+
+TEST_F(LongFarBeat, IsKeptOnlyOnceAThirdOfTheOwnersAskForIt) {
+  PutHostsApart();
+  Starve(2);
+  EXPECT_EQ(TicksAtIt(6s), 0U);
+  EXPECT_GT(world.counter("write.seconds_of_dear_packets"), 0U);
+  Starve(3);
+  Stream(5500ms);
+  EXPECT_GE(TicksAtIt(500ms), 9U);
 }
 
 TEST_F(FarBeat, DoesNotHoldUpAClientThatWaitsForEachReply) {

@@ -58,6 +58,7 @@ class HeldReplies : public GatewayScript, Stream {
   using Place = resp::link::LinkReplies::Place;
 
   Place Begin(uint8_t flags) { return replies_.OnRequest({.flags = flags}); }
+  void BeginRound() { replies_.BeginRound(kFarBeat); }
   // Returns how many replies have left after `time`.
   size_t Answer(Place place, Duration time = 1us) {
     replies_.Add({.kind = resp::link::Kind::kReply}, nullptr, "", place);
@@ -110,10 +111,35 @@ class HeldFarReplies : public HeldReplies {
   const Place later = Begin(kFarWrite);
 };
 
-TEST_F(HeldFarReplies, WaitForMostOfThatBeatAndTakeReadsAlong) {
+TEST_F(HeldFarReplies, WaitForTheirRoundAndTakeReadsAlong) {
   EXPECT_EQ(Answer(far, 1ms), 0U);
   EXPECT_EQ(Answer(Begin(resp::link::kCanWait), 4ms), 0U);
   EXPECT_EQ(Answer(later, 1500us), 3U);
+}
+
+// A lone write brings a flush forward, which may take only the start of a round.
+TEST_F(HeldFarReplies, LeaveInOnePacketOnceTheirRoundIsAnswered) {
+  Answer(first);
+  Answer(second);
+  Answer(third, 500us);
+  BeginRound();
+  const Place next = Begin(kFarWrite);
+  EXPECT_EQ(Answer(far, 4ms), 3U);
+  EXPECT_EQ(Answer(later, 500us), 5U);
+  EXPECT_EQ(Answer(next, 500us), 6U);
+}
+
+TEST_F(HeldFarReplies, DoNotWaitLongerThanABeat) { EXPECT_EQ(Answer(far, kFarBeat + 500us), 1U); }
+
+TEST_F(HeldFarReplies, AReadThatMissesThemGoesWithTheNextRounds) {
+  const Place read = Begin(resp::link::kCanWait);
+  Answer(far);
+  EXPECT_EQ(Answer(later, 500us), 2U);
+  EXPECT_EQ(Answer(read, 4ms), 2U);
+  BeginRound();
+  EXPECT_EQ(Answer(Begin(kFarWrite), 500us), 4U);
+  BeginRound();
+  EXPECT_EQ(Answer(Begin(resp::link::kCanWait), 500us), 5U);
 }
 
 TEST_F(HeldFarReplies, DoNotHoldUpOtherWrites) {

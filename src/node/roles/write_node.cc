@@ -6,6 +6,7 @@
 #include "shard/common/timely_read.h"
 #include "shard/read/unhurried_reads.h"
 #include "shard/write/owned_shard.h"
+#include "shard/write/packet_cost.h"
 #include "shard/write/stage.h"
 #include "top/scan_pace.h"
 
@@ -94,8 +95,8 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
                    }),
         advance_(node.runtime, [this] { AdvanceQueues(); }),
         ticker_(node.runtime, kTick, [this] { Tick(); }),
-        period_(node.runtime, kPeriod, [this] { traffic_.EndPeriod(kPeriod); }) {
-    context_.reads.SetGathering({.due = [](Instant began) { return began + kFarBeat / 8; },
+        period_(node.runtime, kPeriod, [this] { EndPeriod(); }) {
+    context_.reads.SetGathering({.due = [this](Instant began) { return began + far_beat() / 8; },
                                  .begin_reads = [this] { return unhurried_.BeginFirstKeys(); }});
     node.peers.Serve<LogTime>(life_.Bind([this](const Process&, const LogTime& ask, Responder<LogTime> respond) {
       if (OwnedShard* owned = Route(ask.shard)) return owned->LogTime(ask.deadlines(), std::move(respond));
@@ -151,6 +152,7 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
 
   void SetListener(WriteListener* listener) override { outcomes_.SetListener(listener); }
   bool keeps_beat() const override { return group_commit_.thin_stream(); }
+  Duration far_beat() const override { return packet_cost_.beat(); }
   bool accepting() const override {
     const bool room = budget_.accepting();
     was_full_ |= !room;
@@ -401,6 +403,7 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
   void AdvanceQueues() {
     if (!budget_.Admits(false, node_.members_spent)) MeasureDebt();
     AdvanceWaiting();
+    group_commit_.OnLookedUp();
     if (accepting() && std::exchange(was_full_, false)) outcomes_.listener().OnAccepting();
     if ((waiting_.empty() && !was_full_) || std::exchange(queue_timer_set_, true)) return;
     node_.runtime.After(context_.share_of_waiting.spent() ? Duration() : kQueueTick, life_.Bind([this] {
@@ -408,6 +411,13 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
       turn_ = node_.runtime.Random() >> 1;
       AdvanceQueues();
     }));
+  }
+
+  void EndPeriod() {
+    traffic_.EndPeriod(kPeriod);
+    packet_cost_.EndPeriod(node_.runtime.Now(), node_.runtime.LoopBusyTime() - node_.runtime.LoopUserTime());
+    group_commit_.rounds().set_beat(far_beat());
+    if (far_beat() == kLongFarBeat) node_.runtime.Count("write.seconds_of_dear_packets");
   }
 
   void Tick() {
@@ -438,6 +448,7 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
   GroupCommit group_commit_;
   OpenBatches open_;
   Traffic traffic_;
+  PacketCost packet_cost_;
   ClockCheck clock_check_;
   StepBackCheck step_back_check_;
   SiteFences fences_;

@@ -15,8 +15,8 @@ namespace tercet::resp::link {
 // requests that `kCanWait` are held while they leave a gap among those of their kind, for 2 ms at most. Any other reply
 // leaves in its turn of the loop, with all that are held. See journal/gateway-rounds.md.
 //
-// A stream that keeps kFarBeat commits in steps that lie further apart. Its replies are held for most of that beat, and
-// those to reads go with them.
+// A stream that keeps a far beat sends one packet in each round, and gets one back: when that round's writes are all
+// answered, in however many flushes. Replies to reads ride along. None is held for longer than a beat.
 class LinkReplies {
  public:
   // A request's place among those that can wait.
@@ -25,6 +25,7 @@ class LinkReplies {
     bool can_wait = false;
     bool writes = false;
     bool at_far_beat = false;
+    uint8_t round = 0;
   };
 
   // What the stream has queued is counted in `output` and `total_bytes`.
@@ -33,13 +34,20 @@ class LinkReplies {
           OnTurnEnd();
         }) {}
 
+  // The requests that follow have come together. `beat` is the far one.
+  void BeginRound(Duration beat) {
+    beat_ = beat;
+    round_ = (round_ + 1) % rounds_.size();
+    rounds_[round_].has_writes = rounds_[round_].open_writes > 0;
+  }
   // Each request that has begun must get one reply.
   Place OnRequest(const Header& request) {
     const bool writes = (request.flags & kWrites) != 0;
     if ((request.flags & kCanWait) == 0) return {};
-    const bool at_far_beat = writes && (request.flags & kUnhurried) != 0;
-    far_writes_ += at_far_beat ? 1 : 0;
-    return {++tallies_[writes].begun, true, writes, at_far_beat};
+    if (!writes || (request.flags & kUnhurried) == 0) return {++tallies_[writes].begun, true, writes, false, round_};
+    ++far_writes_;
+    rounds_[round_] = {rounds_[round_].open_writes + 1, true};
+    return {0, true, true, true, round_};
   }
 
   // The body is `reply` if there is one.
@@ -51,9 +59,7 @@ class LinkReplies {
     } else if (!plain.empty()) {
       frames_.Append(plain);
     }
-    if (place.can_wait) tallies_[place.writes].OnReply(place.number);
-    due_ |= !place.can_wait || (place.writes && !place.at_far_beat && far_writes_ > 0);
-    far_writes_ -= place.at_far_beat ? 1 : 0;
+    Count(place);
     if (frames_.size() >= kSmallBytes) Spill();
     at_turn_end_.Request();
   }
@@ -70,7 +76,6 @@ class LinkReplies {
     void OnReply(uint32_t number) {
       ++answered;
       if (static_cast<int32_t>(number - highest) > 0) highest = number;
-      held = true;
     }
     bool closes_gaps() const { return held && answered == highest; }
 
@@ -80,6 +85,26 @@ class LinkReplies {
     bool held = false;     // Some of their replies are.
   };
 
+  // In a stall, later rounds are counted with those that are still open.
+  struct Round {
+    uint32_t open_writes = 0;  // Of those that keep the far beat.
+    bool has_writes = false;
+  };
+
+  void Count(Place place) {
+    if (place.at_far_beat) {
+      --far_writes_;
+      riding_ = true;
+      due_ |= --rounds_[place.round].open_writes == 0;
+    } else if (!place.can_wait) {
+      due_ = true;
+    } else {
+      Tally& tally = tallies_[place.writes];
+      tally.OnReply(place.number);
+      const bool far = riding_ || far_writes_ > 0 || rounds_[place.round].has_writes;
+      (!far ? tally.held : place.writes ? due_ : riding_) = true;
+    }
+  }
   void AddBody(Reply& reply, Place place);
   // A packet will leave in this turn, so the rest need not wait.
   void Spill();
@@ -91,7 +116,11 @@ class LinkReplies {
   size_t& total_bytes_;
   Buffer frames_;
   std::array<Tally, 2> tallies_;  // Of reads, and of writes.
-  uint32_t far_writes_ = 0;       // Those under way that keep kFarBeat.
+  std::array<Round, 8> rounds_;
+  uint8_t round_ = 0;  // The latest.
+  Duration beat_ = kFarBeat;
+  uint32_t far_writes_ = 0;  // Those under way that keep it.
+  bool riding_ = false;      // Replies wait for the end of a round.
   bool due_ = false;
   bool holding_ = false;
   Deferred at_turn_end_;

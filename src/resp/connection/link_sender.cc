@@ -86,6 +86,7 @@ size_t Sender::OnInput(const Bytes& input) {
   silent_ticks_ = 0;
   input_.Clear();
   context_.time_of_input = {};
+  outbox_->BeginRound(std::max(context_.backend.far_beat(), kFarBeat));
   size_t consumed = std::min(skip_bytes_, input.size());
   skip_bytes_ -= consumed;
   InputShare allowed(context_, kBytesPerTurn);
@@ -164,8 +165,9 @@ bool Sender::OnHail(const Bytes& body) {
     if (const auto sightings = hail->wants_sightings ? gateways.Ask(*hail->presence) : std::nullopt)
       WriteFrame(*stream_, {.kind = Kind::kSightings}, Encode(*sightings));
   }
-  if (!hail->slot_table_known || !TellSlotTable(*hail))
-    WriteFrame(*stream_, {.kind = Kind::kBeat, .number = links_.time()});
+  if (hail->slot_table_known && TellSlotTable(*hail)) return true;
+  const auto far_beat_ms = static_cast<uint64_t>(context_.backend.far_beat() / 1ms);
+  WriteFrame(*stream_, {.kind = Kind::kBeat, .mark = far_beat_ms, .number = links_.time()});
   return true;
 }
 

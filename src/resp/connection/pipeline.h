@@ -67,7 +67,7 @@ class Pipeline {
   // An update or a read that is added from now on is left undone, if its reply would pass two to this power.
   void set_reply_room(uint8_t room) { reply_room_ = room; }
 
-  // Whether the writes that are submitted from now on may wait for kFarBeat.
+  // Whether the writes that are submitted from now on keep a far beat.
   void set_at_far_beat(bool may_wait) { pace_ = may_wait ? kAtFarBeat : 0; }
 
   // The name of the writes that are added from now on. Only a gateway's have one, and all have the same sender.

@@ -61,7 +61,8 @@ enum class Kind : uint8_t {
 
   // To the gateway.
   kWelcome = 16,
-  kBeat = 17,       // The node is alive, and works on what it was asked.
+  // The node is alive, and works on what it was asked. A `mark` is the far beat that it asks for, in milliseconds.
+  kBeat = 17,
   kSlotTable = 18,  // The body is a SlotTable, and `mark` its digest.
   kReply = 19,      // The body is the reply, or is empty for OK.
   // The request was not run, and the client's later writes to the slot won't be, until one comes that `kLeads`. The
@@ -86,7 +87,7 @@ enum Flag : uint8_t {
   kNeverApplied = 64,  // Of the refusal of such a write: no earlier sending was applied, or can be.
   kOffBeat = 128,      // Of the reply to a write: its node does not now hold a thin stream of writes until the beat.
 };
-// Of a read, as in ReadMode. A write with it may wait for kFarBeat. Older nodes ignore it.
+// Of a read, as in ReadMode. A write with it may wait for the rest of its round. Older nodes ignore it.
 inline constexpr uint8_t kUnhurried = 128;
 // Of a request: its reply may briefly wait for those before it. Older nodes ignore it.
 inline constexpr uint8_t kCanWait = 64;

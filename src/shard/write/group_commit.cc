@@ -24,11 +24,12 @@ void GroupCommit::Begin() {
   TERCET_CHECK(awaits_ == Awaits::kWrite);
   awaits_ = Awaits::kDueTime;
   const Instant now = runtime_.Now();
-  stream_ &= now - began_ < 4 * kLongestStreamWait;
+  far_ = rounds_.live(now);
+  stream_ = far_ || (stream_ && now - began_ < 4 * kLongestStreamWait);
   began_ = now;
   overlapped_ = in_flight() > 0;
-  far_ &= stream_;
   beat_ = stream_ ? beat() : kFlushBeat;
+  if (far_) return AwaitRound();
   if (stream_ || sparing_) return AwaitBeat(beat_);
   runtime_.Post(wait_.Bind([this] { OnDue(); }));
 }
@@ -38,9 +39,32 @@ void GroupCommit::AwaitBeat(Duration beat) {
   AtNextBeat(runtime_, beat, wait_.Bind([this, beat] { OnBeat(beat); }));
 }
 
+Instant GroupCommit::RoundDue() const {
+  return std::min(std::max(rounds_.Due(began_), began_ + (sparing_ ? kFlushBeat : Duration())), hurried_to_);
+}
+
+// It looks after the other work of its turn, in which more of the round may have arrived.
+void GroupCommit::AwaitRound() {
+  wait_.Reset();
+  awaited_round_ = RoundDue();
+  const auto look = [this] {
+    runtime_.Post(wait_.Bind([this] { RoundDue() <= runtime_.Now() ? OnBeat(rounds_.beat()) : AwaitRound(); }));
+  };
+  const Duration left = awaited_round_ - runtime_.Now();
+  left > Duration() ? runtime_.After(left, wait_.Bind(look)) : look();
+}
+
+void GroupCommit::OnLookedUp() {
+  if (far_ && awaits_ == Awaits::kDueTime && RoundDue() < awaited_round_) AwaitRound();
+}
+
 void GroupCommit::Hurry() {
   hurried_ = true;
   if (std::exchange(beat_, kFlushBeat) == kFlushBeat || awaits_ != Awaits::kDueTime) return;
+  if (far_) {
+    hurried_to_ = runtime_.Now() + kFlushBeat - SinceBeat(runtime_, kFlushBeat);
+    return AwaitRound();
+  }
   wait_.Reset();
   AwaitBeat(kFlushBeat);
 }
@@ -48,8 +72,7 @@ void GroupCommit::Hurry() {
 Duration GroupCommit::patience() const { return began_ + (stream_ ? kLongestStreamWait : kFlushBeat) - runtime_.Now(); }
 
 void GroupCommit::OnBeat(Duration beat) {
-  const bool logged = !sparing_ && unlogged_flushes_ == 0;
-  const bool keeps_up = logged && (far_ || SinceBeat(runtime_, beat) < kMostLateness);
+  const bool keeps_up = logged() && (far_ || SinceBeat(runtime_, beat) < kMostLateness);
   const bool thin = open_batches_ >= kHeavyWrites && waiting_writes_ < kWritesInThinBatch * open_batches_;
   const bool behind = heavy_ && !keeps_up && in_flight() > put_off_;
   // The beat that was awaited may be long past.
@@ -57,7 +80,7 @@ void GroupCommit::OnBeat(Duration beat) {
   if ((thin || behind) && beat == kFlushBeat && to_even > 0ms && to_even <= std::min(patience(), kFlushBeat))
     return AwaitBeat(kFlushBeat);
   runtime_.Count("write.waited_for_beat", waiting_writes_);
-  keeps_up || (logged && heavy_ && runtime_.Now() - began_ >= kEvenBeat - kMostLateness) ? Flush() : OnDue();
+  keeps_up || (logged() && heavy_ && runtime_.Now() - began_ >= kEvenBeat - kMostLateness) ? Flush() : OnDue();
 }
 
 void GroupCommit::OnDue() {
@@ -68,7 +91,10 @@ void GroupCommit::OnDue() {
 
 Task GroupCommit::WhenLogged() {
   ++unlogged_flushes_;
-  return life_.Bind([this] { --unlogged_flushes_; });
+  return life_.Bind([this] {
+    --unlogged_flushes_;
+    FlushIfFree();
+  });
 }
 
 void GroupCommit::OnSettled() {
@@ -78,16 +104,16 @@ void GroupCommit::OnSettled() {
     pacer_.OnCommitted(runtime_.Now() - timed_->flushed);
     timed_.reset();
   }
-  FlushIfCommitted();
+  FlushIfFree();
 }
 
 void GroupCommit::SetPutOff(size_t batches) {
   put_off_ = batches;
-  FlushIfCommitted();
+  FlushIfFree();
 }
 
-void GroupCommit::FlushIfCommitted() {
-  if (awaits_ != Awaits::kCommit || in_flight() > put_off_) return;
+void GroupCommit::FlushIfFree() {
+  if (awaits_ != Awaits::kCommit || (in_flight() > put_off_ && !(far_ && logged()))) return;
   awaits_ = Awaits::kTurnEnd;
   runtime_.Post(wait_.Bind([this] { Flush(); }));
 }
@@ -106,7 +132,8 @@ void GroupCommit::Flush() {
   lone_writers_.OnFlush();
   heavy_ = waiting_writes_ >= kHeavyWrites * (beat_ / kFlushBeat) || runtime_.Chaos("write.heavy_flush");
   if (heavy_) runtime_.ExpectStream(2 * kLongestStreamWait);
-  far_ = std::exchange(has_far_write_, false);
+  rounds_.OnFlush(now);
+  hurried_to_ = Instant::max();
   if (far_) runtime_.Count("write.far_beats");
   stream_ = heavy_ || far_ || gauge_.streaming() || (pacer_.beat() > kFlushBeat && !hurried_);
   hurried_ = false;

@@ -8,6 +8,7 @@
 
 #include "api/backend.h"
 #include "base/hash.h"
+#include "shard/write/far_rounds.h"
 #include "shard/write/range_rows.h"
 #include "shard/write/sought_keys.h"
 #include "shard/write/step_back_check.h"
@@ -26,6 +27,7 @@ struct Lookup {
   std::unique_ptr<RangeRows> range;  // In place of `rows`, for a write that reads one.
   std::shared_ptr<bool> turn;        // See WriteContext::long_lookups.
   std::shared_ptr<bool> range_turn;  // See WriteQueue::range_turn_.
+  FarRounds::Hold round;
 };
 
 // A write that has just arrived. With neither `if_newer` nor `change` it is blind.

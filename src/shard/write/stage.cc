@@ -165,7 +165,12 @@ void WriteStage::PassOn(Group& group) {
   group.wanted.Fetch();
   FetchRows(group);
   boost::container::static_vector<ShardId, kMostWrites> shards;
-  for (const StagedWrite& write : group.writes()) shards.push_back(write.shard);
+  Ticket marks = 0;
+  for (const StagedWrite& write : group.writes()) {
+    shards.push_back(write.shard);
+    marks |= write.ticket;
+  }
+  if ((marks & kAtFarBeat) != 0) context_.group_commit.rounds().OnArrival(context_.node.runtime.Now());
   open_.PrefetchEnds({shards.data(), shards.size()});
   const bool all_queue = context_.node.map().lease.ending || context_.logs.members_spent() ||
                          context_.fences.LeaseLapsed() || AwaitsSecond(context_.node) ||

@@ -410,6 +410,7 @@ void WriteQueue::LookUp(PendingWrite& write) {
     if (write.room > kShortRangeKeys) write.lookup->turn = context_.long_lookups;
   } else {
     query.room = write.room;
+    if ((write.ticket & kAtFarBeat) != 0) write.lookup->round = context_.group_commit.rounds().HoldForLookup();
     write.lookup->sought.reserve(write.key_count());
     for (size_t i = 0; i < write.key_count(); ++i)
       write.lookup->sought.push_back(sought_.Add(write.hash(i), {&write, i}));
@@ -426,6 +427,7 @@ void WriteQueue::DropEndedRanges() {
 
 void WriteQueue::OnLookedUp(PendingWrite& write, Result<Answer> answer) {
   write.lookup->answered = true;
+  write.lookup->round.reset();
   due_.push_back(LaneOf(write));
   context_.on_progress(shard_);
   if (answer && !write.reads_range() && answer->rows.size() != write.key_count())
