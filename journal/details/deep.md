@@ -185,8 +185,9 @@ Once a file has missed four times, 15 of its 16 misses are read past the page ca
 goes through it, so that what is read often ends up cached.
 
 The owner sends one turn's queries to a holder in messages of about 256 keys. It tries holders known to be whole, the merge
-node first. After a refusal, or 20 ms of silence, it also asks the next, and avoids the slow one for a second. A holder that
-keeps answering other messages gets 100 ms, is not asked twice, and is not given up for one that is also slow: when all are
+node first. After a refusal, or 20 ms of silence, it also asks the next, and avoids the slow one for a second. For small reads of keys the wait is twice
+that holder's median, from 8 to 20 ms, and does not grow if it answers later messages first. A holder that
+keeps answering earlier messages gets 100 ms, is not asked twice, and is not given up for one that is also slow: when all are
 busy, repeats would only multiply their load. Answers that would take a reply past 8 MiB are asked for again, alone.
 A large query travels alone, and gets 10 ms more for each megabyte of room. Each read has an id, and a holder that is asked again for one that
 is under way only says so. A holder refuses large reads while 32 MiB wait on the asker's link. A backup that reads its own files also asks other holders after 100 ms.

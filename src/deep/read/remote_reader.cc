@@ -13,12 +13,11 @@
 namespace tercet::deep {
 namespace {
 
-constexpr Duration kHedgeAfter = 20ms;
-// A node that keeps answering other messages is only busy, and asking twice would add to the load.
+// A node that keeps answering earlier messages is only busy, and asking twice would add to the load.
 constexpr Duration kHedgeBusyAfter = 100ms;
 constexpr Duration kAvoidSlowFor = 1s;
 // What is hoped of holders that have not been timed lately. A reader that asks only one would never find a quicker.
-constexpr Duration kUntriedAnswerTime = kHedgeAfter / 4;
+constexpr Duration kUntriedAnswerTime = 5ms;
 constexpr Duration kRoundPause = 20ms;
 constexpr Duration kAskAgainAfter = 200ms;  // The query or its answer may have been lost.
 constexpr int kLateFactor = 3;              // Times a holder's usual time to answer.
@@ -32,7 +31,7 @@ constexpr size_t kAskersAhead = 4;  // To prefetch.
 // What speaks against asking a holder. They add up.
 constexpr int kSlow = 1;
 constexpr int kAiling = 2;
-constexpr int kSlowAndFull = 4;
+constexpr int kStuck = 4;  // Slow, and silent or full.
 constexpr int kNotKnownWhole = 8;
 constexpr int kSuspected = 16;
 
@@ -65,7 +64,7 @@ RemoteReader::RemoteReader(Runtime& runtime, Peers& peers, const ClusterMap& map
       peers_(peers),
       map_(map),
       timeout_(timeout),
-      unanswered_(runtime, kHedgeAfter,
+      unanswered_(runtime, kSoonestHedge,
                   [this](std::shared_ptr<Batch> batch, Instant sent_at) { HedgeIfDue(std::move(batch), sent_at); }),
       flush_(runtime, [this] {
         for (auto& [node, batch] : std::exchange(unsent_, {})) Send(node, std::move(batch));
@@ -185,6 +184,7 @@ void RemoteReader::OnStates(NodeId node, Batch batch, Result<DeepKeys::Reply> re
     return OnReply(node, batch, batch.began, Fail(reply ? Error{Code::kUnavailable} : reply.error()));
   }
 
+  targets_[node].keys_delay.Learn(runtime_.Now() - batch.began);
   Batch rest{.work = batch.work};
   std::vector<DeepAnswer> answers;
   auto other = reply->others.begin();
@@ -272,7 +272,7 @@ Error RemoteReader::WhyUnanswered(const Pending& read) const {
 int RemoteReader::PenaltyOf(NodeId node, Instant now) {
   int penalty = 0;
   if (const Target& target = targets_[node]; target.slow_until > now)
-    penalty += target.pace.HasRoom(now) ? kSlow : kSlowAndFull;
+    penalty += target.silent || !target.pace.HasRoom(now) ? kStuck : kSlow;
   if (const NodeInfo* info = map_.Find(node); info != nullptr && DelaysReads(info->health_fault)) penalty += kAiling;
   if (node == peers_.self().node || peers_.Suspected(node)) penalty += kSuspected;
   return penalty;
@@ -289,8 +289,8 @@ std::optional<NodeId> RemoteReader::Choose(const Pending& read, Instant now) {
     if (Contains(read.moved_on, node)) return;
     // When all holders are busy, a place in a second one's queue only makes every queue longer.
     const Target& target = targets_[node];
-    if (queued && target.slow_until > now && now - read.asked_at < kLateFactor * target.pace.usual_answer_time())
-      return;
+    const Duration usual = target.pace.usual_answer_time();
+    if (queued && target.slow_until > now && usual > kHedgeAfter && now - read.asked_at < kLateFactor * usual) return;
     penalty += PenaltyOf(node, now);
     if (best && best_penalty <= penalty) return;
     best = node;
@@ -399,6 +399,8 @@ void RemoteReader::OnReply(NodeId node, const Batch& batch, Instant sent_at, Res
     const bool refused = std::ranges::any_of(*answers, [](const DeepAnswer& one) { return one.error.has_value(); });
     const Instant now = runtime_.Now();
     pace.OnAnswered(refused ? 0 : batch.work, sent_at, now);
+    targets_[node].silent = false;
+    targets_[node].answered_ask_at = std::max(targets_[node].answered_ask_at, sent_at);
     std::optional<Duration> quickest;
     for (const auto& [other, target] : targets_) {
       if (other != node && target.pace.Timed(now))
@@ -436,11 +438,18 @@ void RemoteReader::HedgeIfDue(std::shared_ptr<Batch> batch, Instant sent_at) {
   if (batch->work == 0) return;
   const NodeId node = batch->node;
   const Instant now = runtime_.Now();
-  const Instant due = std::min(targets_[node].pace.answered_at() + kHedgeAfter, sent_at + kHedgeBusyAfter);
+  Target& target = targets_[node];
+  const bool flat = !batch->askers.empty();
+  const Duration delay = flat ? target.keys_delay.get() : kHedgeAfter;
+  // Keys that later asks have passed are in no queue, but wait for the holder's disk.
+  const bool passed = flat && target.answered_ask_at > sent_at;
+  const Instant quiet_since = passed ? sent_at : std::max(sent_at, target.pace.answered_at());
+  const Instant due = std::min(quiet_since + delay, sent_at + kHedgeBusyAfter);
   if (due > now) return HedgeAfter(due - now, sent_at, std::move(batch));
+  target.silent |= target.pace.answered_at() + delay <= now;
   // While no read may be repeated, a flat batch would only cost more as queries.
-  if (!batch->askers.empty() && now < sent_at + kAskAgainAfter && !peers_.Suspected(node) && !repeats_.Allows(now)) {
-    targets_[node].slow_until = now + kAvoidSlowFor;
+  if (flat && now < sent_at + kAskAgainAfter && !peers_.Suspected(node) && !repeats_.Allows(now)) {
+    target.slow_until = now + kAvoidSlowFor;
     return HedgeAfter(kRoundPause, sent_at, std::move(batch));
   }
   Hedge(*batch);

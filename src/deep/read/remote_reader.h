@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/by_shard.h"
+#include "base/hedge_delay.h"
 #include "cluster/cluster_map.h"
 #include "deep/common/messages.h"
 #include "deep/read/ask_limits.h"
@@ -45,6 +46,9 @@ class RemoteReader {
   void Read(std::span<KeyAsker* const> askers, bool flat);
 
  private:
+  static constexpr Duration kSoonestHedge = 8ms;
+  static constexpr Duration kHedgeAfter = 20ms;
+
   struct Pending {
     DeepQuery query;
     AnswerCallback done;  // Null once answered.
@@ -79,6 +83,10 @@ class RemoteReader {
   struct Target {
     HolderPace pace;
     Instant slow_until;
+    bool silent = false;  // It has answered nothing since an ask was overdue.
+    // For flat batches, which are all about as quick. Writes wait for those, and pipelines for the slowest of them.
+    HedgeDelay keys_delay{{.medians = 2, .least = kSoonestHedge, .most = kHedgeAfter}, kHedgeAfter};
+    Instant answered_ask_at;                    // When the latest ask that it has answered was made.
     std::deque<std::shared_ptr<Pending>> line;  // They wait for the window, and have no ask under way.
     std::map<ShardId, LogIndex> keeps;          // The latest tree that it keeps for scans, or has been asked to.
     Batch unsent_keys;
