@@ -98,7 +98,8 @@ bool QuarantineCheck::AwaitsHangUps() {
     hang_up_ = socket_inspector.LatestHangUp();
     if (context_.shared.has_siblings) awaits_sibling_until_ = context_.now + kSiblingIsDoubtedAfter;
     question_ = 0;
-    out_of_patience_ = false;
+    near_.insert(near_.end(), answered_.begin(), answered_.end());
+    answered_.clear();
     after_crash_ = MeetCrash(/*guarded=*/true, /*transaction=*/true, /*watches=*/false) != Verdict::kRun;
   } else if (hang_up_ != 0 && !socket_inspector.WatchesUpTo(hang_up_)) {
     hang_up_ = 0;
@@ -124,13 +125,7 @@ Verdict QuarantineCheck::Decide(const Write& write) {
   const Instant now = quarantine_.TimeAt(context_.now);
   // A fence is raised before its doubt is withdrawn, so one of the two is seen.
   for (;;) {
-    if (const uint64_t version = quarantine_.version(); std::exchange(version_, version) != version) {
-      near_.clear();
-      for (SenderQuarantine::Fence& fence : quarantine_.all()) {
-        if (Matters(fence, now)) near_.push_back(&fence);
-      }
-    }
-    std::erase_if(near_, [this, now](const SenderQuarantine::Fence* fence) { return !Matters(*fence, now); });
+    Sift(now);
     Verdict worst = of_crash;
     for (SenderQuarantine::Fence* fence : near_) {
       const Verdict verdict = Meet(*fence, write, now);
@@ -140,6 +135,21 @@ Verdict QuarantineCheck::Decide(const Write& write) {
     }
     if (version_ == quarantine_.version()) return worst;
   }
+}
+
+// A stall puts every busy connection in doubt. If each write had to meet them all, that work would keep the stall up.
+void QuarantineCheck::Sift(Instant now) {
+  if (const uint64_t version = quarantine_.version(); std::exchange(version_, version) != version) {
+    near_.clear();
+    answered_.clear();
+    for (SenderQuarantine::Fence& fence : quarantine_.all()) near_.push_back(&fence);
+  }
+  std::erase_if(near_, [this, now](SenderQuarantine::Fence* fence) {
+    if (!Matters(*fence, now)) return true;
+    const bool answered = fence->kind == Kind::kDoubt && HasAnswered(*fence);
+    if (answered) answered_.push_back(fence);
+    return answered;
+  });
 }
 
 // An attempt that began under it is no repeat once it has had more refusals than writes were lost, or once far more of
@@ -212,7 +222,7 @@ Verdict QuarantineCheck::MeetDoubt(const SenderQuarantine::Fence& doubt, const W
                          !(connection_tracker_.may_be_gone() && connection_tracker_.client() < doubt.client);
   if (!may_write && !MayRepeat(doubt, write)) return Verdict::kRun;
   if (question_ == 0) question_ = quarantine_.Ask();
-  if (doubt.answered >= question_) return Verdict::kRun;
+  if (HasAnswered(doubt)) return Verdict::kRun;
   awaits_client_ |= doubt.answered == 0;
   must_not_outwait_ |= doubt.until.load() - context_.now < SenderQuarantine::kLongestWait;
   return Verdict::kWait;

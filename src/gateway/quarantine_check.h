@@ -48,8 +48,17 @@ class QuarantineCheck {
         session_(session),
         connection_tracker_(connection_tracker) {}
 
-  // A library hangs up before it sends again. So what has arrived by now must wait for each hang-up until now.
-  void OnInput() { looked_ = false; }
+  void OnInput() { out_of_patience_ = false; }
+  // A library hangs up before it sends again. So one look at the sender's other connections serves for all the input
+  // that had arrived before it, whatever has come since. The next command ends at `end` of the `received` bytes.
+  // Returns how many behind it share its look.
+  uint64_t OnCommand(uint64_t end, uint64_t received) {
+    if (end > look_serves_until_) {
+      look_serves_until_ = received;
+      looked_ = false;
+    }
+    return look_serves_until_ - end;
+  }
   void OnOtherSender() { version_ = 0; }
 
   // If so, any write may run.
@@ -73,6 +82,10 @@ class QuarantineCheck {
   Verdict Decide(const Write& write);
   bool AwaitsOlderConnections(const Write& write);
   bool AwaitsHangUps();
+  // Leaves in `near_` only the fences that can hold a write back.
+  void Sift(Instant now);
+  // Whether the doubt's client was still there when the present input had arrived, which is then no repeat of its own.
+  bool HasAnswered(const SenderQuarantine::Fence& doubt) const { return question_ != 0 && doubt.answered >= question_; }
   Verdict MeetCrash(bool guarded, bool transaction, bool watches) const;
   // Whether a lost connection's transaction may go on in the present call. `however_late` that one has opened.
   bool MayContinue(const SenderQuarantine::Fence& fence, Instant now, bool however_late) const;
@@ -90,7 +103,8 @@ class QuarantineCheck {
   const SessionId session_;
   ConnectionTracker& connection_tracker_;
 
-  bool looked_ = false;   // For the present input.
+  uint64_t look_serves_until_ = 0;  // The end of the present input.
+  bool looked_ = false;   // For that.
   uint64_t hang_up_ = 0;  // The latest by then, until the threads have noticed all those.
   std::optional<Instant> awaits_sibling_until_;
   std::vector<RemoteCallers::Awaited> older_;
@@ -100,6 +114,7 @@ class QuarantineCheck {
   bool after_crash_ = false;
   uint64_t version_ = 0;
   std::vector<SenderQuarantine::Fence*> near_;    // Those that may matter, as of that version.
+  std::vector<SenderQuarantine::Fence*> answered_;  // Doubts that have left those until the next look.
   SenderQuarantine::Fence* blamed_ = nullptr;     // For the last verdict.
   SenderQuarantine::Fence* warned_by_ = nullptr;  // It counts this connection once, and holds to the end of that call.
   bool keyless_warned_ = false;

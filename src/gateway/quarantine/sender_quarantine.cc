@@ -79,7 +79,8 @@ bool SenderQuarantine::Fold(const Fence& fence, Instant time) {
 }
 
 void SenderQuarantine::SlotSet::Add(Slot slot) {
-  if (slot >= kSlotCount) std::ranges::fill(words, UINT64_MAX);
+  if (slot >= kSlotCount && !std::ranges::all_of(words, [](uint64_t word) { return word == UINT64_MAX; }))
+    std::ranges::fill(words, UINT64_MAX);
   if (!Has(slot)) words[slot / 64] |= uint64_t{1} << (slot % 64);
 }
 
@@ -127,7 +128,7 @@ bool SenderQuarantine::Covers(const Fence& fence, Mark mark) const {
   const Detail* detail = DetailOf(fence);
   if (detail == nullptr) return mark.guarded();
   if (detail->whole.Has(mark.slot()) && (mark.guarded() || detail->versioned_too)) return true;
-  return marks_.Has(OwnerOf(fence, *detail), mark);
+  return detail->filter.MayHave(mark) && marks_.Has(OwnerOf(fence, *detail), mark);
 }
 
 bool SenderQuarantine::CoversOnly(const Fence& fence, std::span<const Mark> marks) const {
@@ -161,6 +162,7 @@ void SenderQuarantine::Widen(Fence& fence, const LostWrites& lost, Instant now) 
       const Mark mark = lost.marks[i];
       if (i + kAhead < lost.marks.size()) marks_.Prefetch(owner, lost.marks[i + kAhead]);
       if (detail->whole.Has(mark.slot()) && (mark.guarded() || detail->versioned_too)) continue;
+      detail->filter.Add(mark);
       const MarkTable::Added added = marks_.Add(owner, mark, lives);
       if (added == MarkTable::Added::kNoRoom) make_whole(mark.slot(), !mark.guarded());
       known += added == MarkTable::Added::kKnown ? 1 : 0;
@@ -339,6 +341,7 @@ SenderQuarantine::Fence* SenderQuarantine::Claim(Kind kind, const Sender& sender
     Detail& detail = details_->of_fences[index];
     ++detail.lives;
     detail.whole.Clear();
+    for (std::atomic<uint64_t>& word : detail.filter.words) word.store(0, std::memory_order_relaxed);
     detail.count = 0;
     detail.versioned_too = false;
     detail.lenient = lenient;

@@ -53,6 +53,17 @@ class SenderQuarantine {
     std::array<std::atomic<uint64_t>, kSlotCount / 64> words;
   };
 
+  // A Bloom filter that stays in the cache, which the MarkTable does not.
+  struct MarkFilter {
+    bool MayHave(Mark mark) const { return (words[PlaceOf(mark)] & mark.summary()) == mark.summary(); }
+    void Add(Mark mark) {
+      if (!MayHave(mark)) words[PlaceOf(mark)] |= mark.summary();
+    }
+    size_t PlaceOf(Mark mark) const { return static_cast<uint32_t>(mark.identity() >> 13) % words.size(); }
+
+    std::array<std::atomic<uint64_t>, 62> words;
+  };
+
   struct Fence {
     bool IsOf(const Sender& sender) const {
       return host == sender.host && user == sender.user && program == sender.program;
@@ -96,9 +107,10 @@ class SenderQuarantine {
     std::atomic<Instant> refused_at;
     std::atomic<uint64_t> count;  // Of its writes, or its watched keys. kUncounted or more if some slots count whole.
     SlotSet whole;
+    MarkFilter filter;  // Of its marks in the MarkTable.
     std::atomic<bool> versioned_too;  // As in LostWrites.
     std::atomic<bool> lenient;
-    std::array<char, 506> unused;
+    std::array<char, 10> unused;
     std::array<std::atomic<char>, 64> name;  // As in Remains.
   };
 
