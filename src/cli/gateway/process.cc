@@ -260,7 +260,7 @@ class Process {
     siblings_told_ = runtime_.Now();
     std::set<gateway::Sender> senders;
     Instant awake = siblings_told_;
-    bool partial = false;
+    bool partial = successor_ && !successor_->idle();  // No lane lists a connection that is being sent.
     for (const Seat& seat : seats_) {
       partial |= seat.as_of != moves_ || seat.census.unlisted > 0;
       senders.insert(seat.census.health.senders.begin(), seat.census.health.senders.end());

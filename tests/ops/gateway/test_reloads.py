@@ -453,6 +453,26 @@ def test_no_repeat_runs_though_the_old_process_freezes_just_after_a_programs_fir
             assert Client(gateway.address).ask(f"INCR young-{key}").startswith("-UNCERTAIN")
 
 
+def test_no_repeat_runs_though_the_old_process_freezes_while_it_hands_a_connection_over(cluster):
+    """The replies that go with the connection are more than the channel holds, and the new process is not taking."""
+    assert Client((cluster.host, cluster.port)).ask(f"SETRANGE cargo {2**20 - 1} x") == f":{2**20}"
+    with by_hand(cluster) as gateway:
+        assert gateway.start()[0] == 0
+        first = Client(gateway.address)
+        first.send("INCR in-transit\r\n" + "GET cargo\r\n" * 100)  # Too many to be handed over yet.
+        assert first.line() == ":1" and gateway.start()[0] == 0
+        old, new = gateway.pids
+        freeze(new)
+        while select.select([first.socket], [], [], 1)[0]:
+            assert first.socket.recv(2**16)
+            time.sleep(0.001)
+        freeze(old)
+        os.kill(new, signal.SIGCONT)
+        time.sleep(2)
+        first.close()
+        assert Client(gateway.address).ask("INCR in-transit").startswith("-UNCERTAIN")
+
+
 def test_no_repeat_outruns_a_hang_up_at_an_old_process_that_handed_nothing_to_the_new_one(tmp_path):
     with Cluster(tmp_path / "cluster", tls=True, **SHAPE) as cluster:
         def connect():
