@@ -37,7 +37,8 @@ void HashKeys(const Command& command, Args args, std::vector<KeyHash>& hashes) {
   for (size_t i = 1; i < end; i += command.key_step()) hashes.push_back(HashOfKey(args[i]));
 }
 
-Mark MarkOf(const Command& command, Args args, Slot slot, std::string_view text, bool guarded) {
+[[gnu::always_inline]] inline Mark MarkOf(const Command& command, Args args, Slot slot, std::string_view text,
+                                          bool guarded) {
   const bool one_key = command.job == nullptr && command.KeysEnd(args.size()) <= 1 + command.key_step();
   return Mark::OfWrite(slot, one_key ? std::optional(args[1]) : std::nullopt, text, guarded);
 }

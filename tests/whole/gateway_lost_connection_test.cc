@@ -521,6 +521,20 @@ TEST(RemoteCallers, AFirstWriteAwaitsOnlyAPipelineThatHadItInTheLastMinute) {
   EXPECT_FALSE(awaits("same", 61s));
 }
 
+TEST(Marks, CommandsThatDifferInOneOrTwoDigitsHaveDifferentOnes) {
+  for (const size_t size : {15, 16, 17, 32, 47, 150}) {
+    std::set<uint64_t> identities;
+    for (size_t one = 0; one < size; ++one) {
+      for (size_t other = one; other < size; ++other) {
+        std::string text(size, '0');
+        text[one] = text[other] = '1';
+        identities.insert(gateway::Mark::OfWrite(1, "key", text, true).identity());
+      }
+    }
+    EXPECT_EQ(identities.size(), size * (size + 1) / 2) << size;
+  }
+}
+
 TEST(GatewayStalls, AStutterAsAThreadWakesDoesNotHideHowLongItHadStoodStill) {
   gateway::Stalls stalls(Instant(1s));
   stalls.OnTick(Instant(6s));

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <nmmintrin.h>
+
 #include <optional>
 #include <string_view>
 
@@ -22,8 +24,9 @@ class Mark {
   Mark() = default;
 
   // `text` is the command in RESP. It has no `key` if it may write several.
-  static Mark OfWrite(Slot slot, std::optional<std::string_view> key, std::string_view text, bool guarded) {
-    return {slot, key ? HashOfKey(*key) : 0, Checksum(text), guarded};
+  [[gnu::always_inline]] static Mark OfWrite(Slot slot, std::optional<std::string_view> key, std::string_view text,
+                                             bool guarded) {
+    return {slot, key ? Fingerprint(*key) | 1 : 0, Fingerprint(text), guarded};
   }
   // Of a key that is watched.
   static Mark OfWatch(Slot slot, KeyHash key) { return {slot, key, key, true}; }
@@ -49,6 +52,25 @@ class Mark {
   static constexpr int kKeyBits = 17;
   static constexpr int kSlotShift = kKeyShift + kKeyBits;
   static_assert(kSlotCount == 1 << (64 - kSlotShift));
+
+  // At the sizes of usual keys and commands, the processor's CRC takes a third of Checksum's instructions. Two of them
+  // share the words, since each step awaits the last. The product keeps their changes from cancelling.
+  [[gnu::always_inline]] static uint32_t Fingerprint(std::string_view bytes) {
+    constexpr size_t kStep = 2 * sizeof(uint64_t);
+    constexpr size_t kLongest = 1024;
+    if (bytes.size() < kStep || bytes.size() > kLongest) return Checksum(bytes);
+    uint64_t even = bytes.size();
+    uint64_t odd = 0;
+    const auto add = [&](const char* at) {
+      even = _mm_crc32_u64(even, LoadRaw<uint64_t>(at));
+      odd = _mm_crc32_u64(odd, LoadRaw<uint64_t>(at + sizeof(uint64_t)));
+    };
+    const char* const last = &bytes[bytes.size() - kStep];
+#pragma GCC unroll 4
+    for (const char* at = bytes.data(); at < last; at += kStep) add(at);
+    add(last);
+    return static_cast<uint32_t>((even << 32 | odd) * 0x9e3779b97f4a7c15 >> 32);
+  }
 
   Mark(Slot slot, KeyHash key, uint32_t command, bool guarded)
       : bits_(uint64_t{slot} << kSlotShift | uint64_t{key % (1U << kKeyBits)} << kKeyShift | uint64_t{command} << 1 |

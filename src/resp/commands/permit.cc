@@ -30,6 +30,7 @@ KeyRange RangeOf(const Command& command, Args args) {
 }
 
 bool SetReads(Args args) {
+  if (IsPlainSet(args) || IsPlainSetIfNewer(args)) return false;
   const Parse<SetWords> set = ParseSetWords(args);
   return set && set->reads_value();
 }

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/raw.h"
 #include "resp/commands/expiry.h"
 
 namespace tercet::resp {
@@ -49,6 +50,17 @@ inline Parse<SetWords> ParseSetWords(Args args) {
     }
   }
   return set;
+}
+
+// The two usual forms. A write's rights and its mark each ask what its options are, and these need no parsing.
+inline bool IsPlainSet(Args args) { return args.size() == 3; }
+inline bool IsPlainSetIfNewer(Args args) {
+  constexpr std::string_view kWord = "ifnewer";
+  // Bit 5 is all that sets a letter's two cases apart.
+  const auto has = [&](size_t at) {
+    return (LoadRaw<uint32_t>(&args[3][at]) | 0x20202020) == LoadRaw<uint32_t>(&kWord[at]);
+  };
+  return args.size() == 5 && args[3].size() == kWord.size() && has(0) && has(3);
 }
 
 }  // namespace tercet::resp

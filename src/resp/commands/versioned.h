@@ -10,8 +10,10 @@ namespace tercet::resp {
 // A gateway lets such writes pass its fences, and they are the only ones of a user who is `versioned-only`.
 //
 // Requires: the command is a write, and its arity is right.
-inline bool IsHarmlessToRepeat(const Command& command, Args args) {
+[[gnu::always_inline]] inline bool IsHarmlessToRepeat(const Command& command, Args args) {
   if (command.verb != Verb::kSet) return command.name == "delifnewer";
+  if (IsPlainSet(args)) return false;
+  if (IsPlainSetIfNewer(args)) return true;
   const Parse<SetWords> set = ParseSetWords(args);
   return set && set->condition == SetWords::Condition::kNewer && !set->returns_old && !set->keeps_deadline;
 }

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/hash.h"
+#include "resp/commands/set_words.h"
 #include "resp/connection/node_host.h"
 #include "resp/connection/scan_commands.h"
 
@@ -103,11 +104,11 @@ bool Dispatcher::EndsForLackOfRoom() {
 }
 
 bool Dispatcher::TryPlainWrite(const Command& command, Args args, Slot slot) {
-  if (command.verb == Verb::kSet && args.size() == 3) {
+  if (command.verb == Verb::kSet && IsPlainSet(args)) {
     const Mutation mutation{args[1], args[2]};
     return pipeline_.TryWrite(slot, {&mutation, 1});
   }
-  if (command.verb == Verb::kSet && args.size() == 5 && Is(args[3], "ifnewer")) {
+  if (command.verb == Verb::kSet && IsPlainSetIfNewer(args)) {
     const Mutation mutation{args[1], args[2], ParseUnsigned(args[4])};
     return mutation.version && pipeline_.TryWriteIfNewer(slot, mutation, client_.protocol);
   }
