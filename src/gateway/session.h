@@ -75,7 +75,7 @@ class Session final : StreamHandler {
     return yields_ || dispatcher_.AwaitsLogin() || dispatcher_.connection_tracker().Hesitates() ||
            dispatcher_.quarantine_check().Waits();
   }
-  bool StayIsOver() const;
+  bool StayIsOver();
   void YieldIfLong();
   bool HasRoom() const;
   bool OutputFull() const;
@@ -105,6 +105,8 @@ class Session final : StreamHandler {
   Heir* heir_ = nullptr;
   bool may_leave_ = false;
   std::optional<Instant> dismissed_at_;
+  std::optional<uint64_t>
+      paused_behind_;  // Since then, it last stopped sending behind so many bytes of whole commands.
 
   std::optional<size_t> home_;  // None if it can't change threads.
   bool guest_ = false;

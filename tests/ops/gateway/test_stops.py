@@ -111,8 +111,7 @@ def test_a_crash_in_front_of_another_cluster_counts_too(gateway, tmp_path):
 
 @pytest.mark.parametrize("pauses", [True, False], ids=["pipelines", "stream"])
 def test_a_stop_answers_every_write_that_it_applied(cluster, gateway, pauses):
-    """A library sends a pipeline again if it is cut short. So none may be, unless the gateway has found no pause in
-    the two seconds that it stays, and then only one of which nothing was applied."""
+    """A library sends a pipeline again if it is cut short, so none may be."""
     client, key, size, replies = Client(gateway.address), f"stop-{pauses}", 20_000, []
     room = threading.Semaphore(1 if pauses else 3)
 
@@ -128,18 +127,15 @@ def test_a_stop_answers_every_write_that_it_applied(cluster, gateway, pauses):
             replies.append(reply)
             if len(replies) == size + 100:
                 os.kill(gateway.pids[0], signal.SIGTERM)
-                stopped_at = time.monotonic()
             if len(replies) % size == 0:
                 room.release()
-    stayed = time.monotonic() - stopped_at
     room.release()
     sender.join()
     await_end(gateway.pids[0])
     counted = [reply for reply in replies if reply.startswith(":")]
     assert counted == [f":{n + 1}" for n in range(len(counted))] == replies[:len(counted)]
     assert all("is stopping" in reply for reply in replies[len(counted):])
-    outstayed = stayed >= 1.9 and len(replies) // size * size >= len(counted)
-    assert len(replies) % size == 0 or outstayed or (not pauses and len(replies) > len(counted))
+    assert len(replies) % size == 0 or (not pauses and len(replies) > len(counted))
     gateway.start()
     assert Client(gateway.address).ask(f"GET {key}") == str(len(counted))
 
