@@ -383,31 +383,35 @@ TEST(Checker, AGatewayLeavesAWriteUncertainOnlyAtItsDeadline) {
 TEST(Checker, AGatewayFencesOnlyAfterAClientWentWithoutAReply) {
   const Op lost = Set(1, 2, "a").Refused("ABANDONED").Uncertain();
   const Options options{.gateway_deadline = 10s};
-  ExpectRight({lost, Set(3, 4, "b").Refused("FENCED")}, options);
-  EXPECT_FALSE(Check({lost, Set(3, 4, "b").Refused("FENCED"), Get(5, 6, "b")}, options).ok());
-  EXPECT_FALSE(Check({Set(3, 4, "b").Refused("FENCED")}, options).ok());
-  EXPECT_FALSE(Check({lost, Set(12'000, 12'001, "b").Refused("FENCED")}, options).ok());
+  ExpectRight({lost, Set(3, 4, "a").Refused("FENCED")}, options);
+  EXPECT_FALSE(Check({lost, Set(3, 4, "b").Refused("FENCED")}, options).ok());
+  EXPECT_FALSE(Check({lost, Set(3, 4, "b").Refused("FENCED"), Get(5, 6, "b")}).ok());
+  EXPECT_FALSE(Check({Set(3, 4, "a").Refused("FENCED")}, options).ok());
+  EXPECT_FALSE(Check({lost, Set(12'000, 12'001, "a").Refused("FENCED")}, options).ok());
   const Op outage = Get(3, 5000, kAbsent).Refused("CLUSTERDOWN");
-  ExpectRight({lost, outage, Set(12'000, 12'001, "b").Refused("FENCED")}, options);
-  EXPECT_FALSE(Check({lost, outage, Set(17'000, 17'001, "b").Refused("FENCED")}, options).ok());
-  EXPECT_FALSE(Check({lost, Get(9000, 9500, kAbsent), Set(12'000, 12'001, "b").Refused("FENCED")}, options).ok());
+  ExpectRight({lost, outage, Set(12'000, 12'001, "a").Refused("FENCED")}, options);
+  EXPECT_FALSE(Check({lost, outage, Set(17'000, 17'001, "a").Refused("FENCED")}, options).ok());
+  EXPECT_FALSE(Check({lost, Get(9000, 9500, kAbsent), Set(12'000, 12'001, "a").Refused("FENCED")}, options).ok());
   ExpectRight({lost, Get(9000, 9500, kAbsent).Sent(1).Refused("ABANDONED").Uncertain(),
-               Set(19'000, 19'001, "b").Refused("FENCED")},
+               Set(19'000, 19'001, "a").Refused("FENCED")},
               options);
-  Operation elsewhere = Set(3, 4, "b").Refused("FENCED");
+  Operation elsewhere = Set(3, 4, "a").Refused("FENCED");
   for (const char* key : {"other", "{k}other"}) {
     elsewhere.keys = {key};
     EXPECT_FALSE(Check({lost, elsewhere}, options).ok());
   }
+  const Op whole = MSet(1, 2, {"k", "{k}other"}, "a").Refused("ABANDONED").Uncertain();
+  ExpectRight({whole, Set(3, 4, "a").Refused("FENCED")}, options);
+  EXPECT_FALSE(Check({whole, Set(3, 4, "b").Refused("FENCED")}, options).ok());
   const Op told = Set(1, 10'002, "a").Sent(1).Refused("UNCERTAIN").Uncertain();
-  const Op fenced = Set(10'005, 10'006, "b").Refused("FENCED");
+  const Op fenced = Set(10'005, 10'006, "a").Refused("FENCED");
   ExpectRight({told, fenced}, options);
   EXPECT_FALSE(Check({told, Get(10'003, 10'004, "a").Sent(2), fenced}, options).ok());
 }
 
 TEST(Checker, AFencedWriteBarsItsConnectionAndSlotForAMoment) {
   const Op lost = Set(1, 2, "a").Refused("ABANDONED").Uncertain();
-  const Op fenced = Set(3, 5, "b").Sent(1).Refused("FENCED");
+  const Op fenced = Set(3, 5, "a").Sent(1).Refused("FENCED");
   const Options options{.gateway_deadline = 10s};
   ExpectRight({lost, fenced, MSet(4, 6, {"{k}other"}, "c").Sent(2).Refused("FENCED")}, options);
   EXPECT_FALSE(Check({lost, fenced, MSet(4, 6, {"{k}other"}, "c").Sent(2)}, options).ok());
@@ -417,13 +421,26 @@ TEST(Checker, AFencedWriteBarsItsConnectionAndSlotForAMoment) {
 TEST(Checker, OnlyARemoteClientsFenceCoversWhatItWroteBeforeALongPause) {
   const auto passes = [](int64_t lost, bool remote) {
     return Check({Set(1, 2, "a").Sent(1), Get(lost, lost + 1, kAbsent).Sent(2).Refused("ABANDONED").Uncertain(),
-                  Set(lost + 2, lost + 3, "b").Refused("FENCED")},
+                  Set(lost + 2, lost + 3, "a").Refused("FENCED")},
                  {.gateway_deadline = 10s, .remote_clients = remote})
         .ok();
   };
   EXPECT_TRUE(passes(14'000, false));
   EXPECT_FALSE(passes(16'000, false));
   EXPECT_TRUE(passes(16'000, true));
+}
+
+TEST(Checker, AFenceBeginsAnewOnlyIfAPipelineThatItRefusedIsLostToo) {
+  const auto passes = [](int64_t read_at, int64_t third_at) {
+    return Check({Set(1, 2, "a").Refused("ABANDONED").Uncertain(), Set(9000, 9005, "a").Sent(1).Refused("FENCED"),
+                  Get(read_at, 9010, kAbsent).Sent(2).Refused("ABANDONED").Uncertain(),
+                  Set(third_at, third_at + 1, "a").Refused("FENCED")},
+                 {.gateway_deadline = 10s})
+        .ok();
+  };
+  EXPECT_TRUE(passes(9001, 19'000));
+  EXPECT_FALSE(passes(9001, 21'000));
+  EXPECT_FALSE(passes(9006, 19'000));
 }
 
 TEST(Checker, AWriteOfAMinuteAgoExcusesOnlyTheRefusalOfAnEqualOne) {

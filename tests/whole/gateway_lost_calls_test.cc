@@ -28,9 +28,13 @@ struct Job {
   std::string tag;
   std::string story;  // For a failure's message.
   bool confirmed = false;
-  // Outside a transaction, the rest may run once a part's refusal has been read.
-  bool refused = false;
-  bool interrupted = false;  // A part was refused, and not as a repeat.
+  // Outside a transaction, a part may run if it is sent once an earlier one's refusal has been read.
+  struct Refusals {
+    bool any = false;
+    bool interrupted = false;  // One was not that of a repeat.
+  };
+  Refusals read;
+  Refusals read_before_count;  // When that was last sent, unless it has been confirmed before.
 };
 
 struct Library {
@@ -44,6 +48,7 @@ struct Program {
     Command command;
     Job* job = nullptr;
     bool repeated = false;
+    size_t bytes_behind = 0;  // Of the call.
   };
 
   Library library;
@@ -54,6 +59,7 @@ struct Program {
   bool was_refused = false;  // On this connection.
   std::vector<Step> call;
   size_t answered = 0;
+  size_t sent = 0;  // Whole commands.
   std::string unsent;
   Duration pace{};
   Instant next_at;
@@ -91,8 +97,8 @@ class GatewayLostCalls : public GatewayScript, public testing::WithParamInterfac
       const std::string found = reader.Next();
       const bool whole = found == (job.kind == Job::Kind::kCount ? "[1, (nil)]" : "[1, 1]");
       const bool unfinished = job.kind == Job::Kind::kReset ? found.starts_with("[(nil)") : found == "[(nil), (nil)]";
-      if (job.kind == Job::Kind::kReset &&
-          (found == "[1, (nil)]" ? job.refused : found == "[1, old]" && job.interrupted))
+      const auto [refused, interrupted] = job.read_before_count;
+      if (job.kind == Job::Kind::kReset && (found == "[1, (nil)]" ? refused : found == "[1, old]" && interrupted))
         continue;
       ASSERT_TRUE(whole || (unfinished && !job.confirmed)) << job.tag << " has " << found << job.story;
     }
@@ -131,10 +137,13 @@ class GatewayLostCalls : public GatewayScript, public testing::WithParamInterfac
   }
 
   static void SendFrom(Program& program, size_t first) {
-    program.answered = first;
+    program.answered = program.sent = first;
     program.unsent.clear();
     for (const Program::Step& step : std::span(program.call).subspan(first))
       program.unsent += probe::EncodeCommand(step.command);
+    size_t left = program.unsent.size();
+    for (Program::Step& step : std::span(program.call).subspan(first))
+      step.bytes_behind = left -= probe::EncodeCommand(step.command).size();
   }
 
   void Connect(Program& program) {
@@ -157,8 +166,8 @@ class GatewayLostCalls : public GatewayScript, public testing::WithParamInterfac
       CheckReply(reply, step.repeated, program.was_refused);
       step.job->story += fmt::format("\n{} ms, {}: {} {} got {}", world.Now().time_since_epoch() / 1ms,
                                      program.library.name, step.command.front(), step.command.back(), reply);
-      step.job->refused |= reply.starts_with('-');
-      step.job->interrupted |=
+      step.job->read.any |= reply.starts_with('-');
+      step.job->read.interrupted |=
           reply.starts_with(step.repeated ? "-CLUSTERDOWN" : "-") || reply.find("the rest of") != std::string::npos;
       step.job->confirmed |= step.command == step.job->Commands().back() && (reply == ":1" || reply == "[:1, :1]");
     }
@@ -170,6 +179,12 @@ class GatewayLostCalls : public GatewayScript, public testing::WithParamInterfac
     const size_t bytes = std::min<size_t>(random_.Between(program.library.least_piece, 3000), program.unsent.size());
     program.client->stream().Write(std::string_view(program.unsent).substr(0, bytes));
     program.unsent.erase(0, bytes);
+    for (; program.sent < program.call.size(); ++program.sent) {
+      const Program::Step& step = program.call[program.sent];
+      if (step.bytes_behind < program.unsent.size()) break;
+      if (step.command == step.job->Commands().back() && !step.job->confirmed)
+        step.job->read_before_count = step.job->read;
+    }
   }
 
   // Of the same sender, and to the keys that the others have just written, but never with the same arguments.

@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <map>
+#include <span>
 
 #include "tools/check/timeline.h"
 
@@ -9,39 +10,48 @@ namespace {
 // These are the promises of docs/clients.md, and not the gateway's own constants.
 constexpr int64_t kLength = Duration(10s).count();
 constexpr int64_t kToNotice = Duration(1s).count();
-constexpr int64_t kLately = Duration(15s).count();
+constexpr int64_t kLongestRest = Duration(15s).count();
 constexpr int64_t kLongestCall = Duration(65s).count();
 constexpr int64_t kOutage = Duration(400ms).count();
 constexpr int64_t kLongestThought = Duration(75s).count();
 constexpr int64_t kLongestBar = Duration(2s).count();
-constexpr size_t kMostKeys = 512;
 
-bool ShareAKey(const Operation& one, const Operation& other) {
-  const bool ranges = one.kind == Kind::kDeleteRange || other.kind == Kind::kDeleteRange;
-  return SlotOf(one) == SlotOf(other) && (ranges || std::ranges::find_first_of(one.keys, other.keys) != one.keys.end());
+// A library may send a transaction's last commands again by themselves.
+bool IsPartOf(const Operation& write, const Operation& whole) {
+  if (write.kind != Kind::kWrite || whole.kind != Kind::kWrite || write.keys.size() != 1) return false;
+  for (size_t i = 0; i < whole.keys.size(); ++i) {
+    if (whole.keys[i] == write.keys.front() && whole.values[i] == write.values.front()) return true;
+  }
+  return false;
 }
 
 // A check-and-set that is run again may write anything.
 bool MayRepeat(const Operation& write, const Operation& first) {
-  if (write.watched_ns && first.watched_ns) return ShareAKey(write, first);
-  return write.kind == first.kind && write.keys == first.keys && write.values == first.values &&
-         write.version == first.version && write.amount == first.amount;
+  if (write.watched_ns && first.watched_ns)
+    return std::ranges::find_first_of(write.keys, first.keys) != write.keys.end();
+  return IsPartOf(write, first) ||
+         (write.kind == first.kind && write.keys == first.keys && write.values == first.values &&
+          write.range == first.range && write.version == first.version && write.amount == first.amount);
 }
 
 struct Fence {
   int64_t raised = 0;
   int64_t until = 0;
   std::vector<const Operation*> writes;
-  std::vector<const Operation*> older_writes;  // These count only for their own repeats.
-  size_t keys = 0;
+  std::vector<const Operation*> refused_in_pipelines;
   int64_t waited_until = raised;
 
   bool Covers(const Operation& write) const {
-    if (std::ranges::any_of(older_writes, [&](const Operation* first) { return MayRepeat(write, *first); }))
-      return true;
-    return std::ranges::any_of(writes, [&](const Operation* first) {
-      return keys > kMostKeys ? SlotOf(*first) == SlotOf(write) : ShareAKey(*first, write);
-    });
+    return std::ranges::any_of(writes, [&](const Operation* first) { return MayRepeat(write, *first); });
+  }
+
+  // It begins anew if a pipeline that it has refused is lost too.
+  void Outlast(const Fence& later) {
+    const auto refused = [this](const Operation* write) {
+      return raised <= write->end_ns && write->start_ns <= until && Covers(*write);
+    };
+    if (std::ranges::any_of(later.refused_in_pipelines, refused))
+      until = std::max(until, std::min(later.raised + kLength + kToNotice, raised + kLongestCall));
   }
 
   // Its time stands still while a request waits, and begins anew if the client gives that up.
@@ -58,19 +68,24 @@ bool LacksReply(const Operation& operation) { return operation.error == "UNCERTA
 Fence FenceOf(const std::vector<const Operation*>& connection, const Options& options) {
   const Operation& last = *connection.back();
   Fence fence{last.end_ns, last.end_ns + kLength + kToNotice};
-  // Keys are forgotten only between calls, and a remote client's not in one pause. The time in stalls does not count.
-  const int64_t longest_pause = (options.remote_clients ? kLately / 2 : kLately) + 1;
+  // Writes are forgotten only between calls, and a remote client's not in one pause. The time in stalls does not count.
   int64_t call_began = last.start_ns;
   int64_t rested = 0;
   for (size_t i = connection.size(); i-- > 0;) {
     const Operation& operation = *connection[i];
     const bool waited = operation.end_ns - operation.start_ns >= kOutage;
-    rested += std::clamp<int64_t>(call_began - (waited ? operation.end_ns : operation.start_ns), 0, longest_pause);
+    const int64_t pause = std::max<int64_t>(call_began - (waited ? operation.end_ns : operation.start_ns), 0);
+    if (pause > kLongestRest && !options.remote_clients) break;
+    rested += options.remote_clients ? std::min(pause, kLongestRest / 2) : pause;
     if (rested > kLongestCall) break;
+    const bool pipelined = (&operation != &last && call_began < operation.end_ns) ||
+                           (i > 0 && operation.start_ns < connection[i - 1]->end_ns);
     call_began = operation.start_ns;
-    if (operation.is_read() || operation.error == "FENCED") continue;
-    (rested > kLately ? fence.older_writes : fence.writes).push_back(&operation);
-    fence.keys += rested > kLately ? 0 : operation.keys.size();
+    if (operation.error == "FENCED") {
+      if (pipelined) fence.refused_in_pipelines.push_back(&operation);
+    } else if (!operation.is_read()) {
+      fence.writes.push_back(&operation);
+    }
   }
   return fence;
 }
@@ -104,6 +119,11 @@ void CheckFences(const History& history, const Options& options, Findings& findi
     if (number != 0 && LacksReply(*operations.back())) fences.push_back(FenceOf(operations, options));
   }
 
+  std::ranges::sort(fences, {}, &Fence::raised);
+  for (auto later = fences.begin(); later != fences.end(); ++later) {
+    for (Fence& fence : std::span(fences.begin(), later)) fence.Outlast(*later);
+  }
+
   std::map<std::pair<uint64_t, std::optional<Slot>>, int64_t> barred_until;  // By connection.
   for (const Operation* operation : by_start) {
     const bool waited = operation->end_ns - operation->start_ns >= kOutage;
@@ -123,8 +143,7 @@ void CheckFences(const History& history, const Options& options, Findings& findi
     if (excused || std::ranges::any_of(lost_watches, continues)) {
       bar_end = operation->end_ns + kLongestBar;
     } else if (operation->connection == 0 || operation->start_ns >= bar_end) {
-      findings.Add(Breach::kEarlyDoubt, "a write was fenced though no writer of its key had just lost a connection",
-                   {operation});
+      findings.Add(Breach::kEarlyDoubt, "a write was fenced though no equal one had just been lost", {operation});
     }
   }
 }

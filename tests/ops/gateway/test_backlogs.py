@@ -25,7 +25,7 @@ def sending(client, pieces):
             client.socket.shutdown(socket.SHUT_RDWR)
 
 
-def read_until(client, wanted, seconds=60):
+def read_until(client, wanted, seconds=10):
     deadline = time.monotonic() + seconds
     while not wanted(client.input.read1(2**20)):
         assert time.monotonic() < deadline, "its writes are still refused"
