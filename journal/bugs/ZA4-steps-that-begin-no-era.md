@@ -21,3 +21,5 @@ Area: archive. Kind: bug. State: fixed in part.
 Not chosen: letting an owner begin an era when its log shows a fall, since it does not know the era of a second that another owner logged. Beginning one at every quick restart would cost each shard a base.
 
 **Before the upgrade,** format 4 has no place for the fact. `confirm-time` now refuses a step back while the archive is on and a shard does not serve (`ArchiveBeforeEras.TakesAStepBackOnlyWhileEveryShardServes`). A fall that nobody confirms, a shard that fails in the very second of the confirmation, and what 0.5.0 wrote are a known issue.
+
+One more way was reasoned, and not built: at format 4, let no time name a second while a machine that may know better is unheard. That would pass the expected failure. But one machine that stays dead after a power cut would then stop the archive's seconds for up to a day, which is far likelier than the bug. Recording the fall in an object that 0.5.0 ignores has not been tried.
