@@ -156,6 +156,7 @@ write machine. Nodes of 0.5.0 ignore the mark by their code. No mixed cluster ha
 
 - **Thin readers.** A connection with some tens of reads a second is not patient, so each read has its own question, echo
   and batch of keys. Those are now about half of the packets between nodes. Making them wait would slow an operator.
+  [Most of them now do wait](thin-readers.md), and a stream is also [known by its rate](streams-by-rate.md).
 - **TLS** adds about a tenth of a core to each owner's loop and to each gateway. Its cost in a local profile is flat, and
   goes by the records and not the bytes.
 - **Fewer, fuller nodes** are the one large lever, since a third of a core for each owner does not depend on its writes.
