@@ -25,11 +25,12 @@ record at once. The others get it after its commit, and can apply it as it arriv
 | The third member, and backups with no vote | At the commit if the link has been quiet; otherwise within 16 ms of it, or with any urgent message, such as the answer to a backup's read |
 | The third member, once a commit has taken three times as long as is usual, which is 3 to 30 ms | At once, for 2 ms at first and up to 256 ms if that goes on. `log.hedged` counts this |
 
-A third member syncs committed records within 16 ms, and says so within 16 more.
+A third member syncs committed records within 16 ms, and says so within 16 more. From 16 nodes on, all three steps wait for [the slow tick](../one-slow-tick.md) of 100 ms:
+the records leave at one tick, unless 64 KiB have gathered, are synced 50 ms later, and are acknowledged at the next.
 One frame carries the records and acknowledgements of all shards. A node with more than 128 shards does their routine chores in turns, every 100 to 400 ms.
 
 Under a steady stream, owners append at a beat of 4, 8 or 12 ms by the wall clock. Such a record is synced no sooner than 1 ms after the beat, so that a node syncs its own records together with
-those of other owners. Clocks that disagree cost only time.
+those of other owners. Its own wait up to one round trip to its partner for those, and 4 ms at most. Clocks that disagree cost only time.
 
 ### Confirming reads
 
@@ -120,7 +121,7 @@ No change of epoch rests on a clock. Only a salvage that accepts a loss rests on
 A node on an old image of its disk can't tell that by itself, so its peers remember how far it had got. A **mark** says that one process has synced its node's
 physical log up to a position. Each member tells its owners, and an owner passes the marks of an epoch's parties to all its members and holders. They keep them in `node/marks`.
 
-A mark leaves at once when writes are rare. Under load it is passed on every 100 ms, or less often by a node with over 50 peers, and is stored twice a second. No write waits for it.
+A mark leaves at once when writes are rare. Under load it is passed on at each slow tick, as the reply is, or less often by a node with over 50 peers, and is stored twice a second. No write waits for it.
 Marks begin with `tercet upgrade` to version 3.
 
 At each start a node notes where the log of its last process ended. A new owner compares that with the marks that the parties and the holders have. A node that falls short

@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kTick = 50ms;
 constexpr Duration kLeftoverTick = 500ms;
+constexpr Duration kSurveyEvery = 500ms;
 constexpr int kPartsOfRound = 5;
 constexpr size_t kLeastPartOfRound = 128;
 
@@ -40,9 +41,10 @@ Logs::Logs(Runtime& runtime, const Settings& settings, Peers& peers, const Clust
                            log->OnKeeperPromised(from, successor.epoch);
                        }),
       ticker_(runtime, kTick, [this] { Tick(); }),
+      survey_ticker_(runtime, kSurveyEvery, [this] { Survey(); }),
       leftover_ticker_(runtime, kLeftoverTick, [this] { OfferLeftovers(); }) {
   store_.OnSynced([this](std::span<const LogStore::Place> synced) {
-    gossip_.OnNews();
+    gossip_.OnSynced();
     receiver_.OnSynced(synced);
   });
   peers.On<LogFrame>([this](const Process& from, const LogFrame& frame) { OnFrame(from, frame); });
@@ -87,6 +89,13 @@ void Logs::Tick() {
   if (!untold_.empty()) listener_.OnNews();
 }
 
+void Logs::Survey() {
+  const bool wide = context_.map.nodes.size() >= kNodesOfAWideCluster || context_.runtime.Chaos("log.wide");
+  outbox_.SetWide(wide);
+  store_.wal().SetWide(wide);
+  partners_round_trip_ = outbox_.LeastRoundTripOfStreams(context_.runtime.Now() - kSurveyEvery);
+}
+
 void Logs::OnMapChanged(const std::vector<ShardId>& changed) {
   const NodeId self = context_.peers.self().node;
   for (const ShardId shard : changed) {
@@ -115,7 +124,7 @@ void Logs::OnFrame(const Process& from, const LogFrame& frame) {
   }
   if (frame.question != 0) {
     outbox_.Send(from.node, LogEcho{from.incarnation, frame.question, context_.epochs_stamp},
-                 frame.echo_can_wait ? Outbox::Priority::kLate : Outbox::Priority::kNow);
+                 frame.echo_can_wait ? Outbox::Priority::kUnhurried : Outbox::Priority::kNow);
   }
   if (frame.echo && frame.echo->asker == context_.peers.self().incarnation) read_index_.OnEcho(from, *frame.echo);
 }

@@ -39,7 +39,7 @@ class Logs {
   template <class Work>
   void AtPace(SyncPace pace, const Work& work) {
     outbox_.SetPace(pace);
-    store_.wal().AtPaceOf(context_.peers.self().node, pace, work);
+    store_.wal().AtPaceOf(context_.peers.self().node, pace, work, partners_round_trip_);
     outbox_.SetPace(SyncPace::kNow);
   }
   // As Sequencer::InOrderOfFollowers.
@@ -83,6 +83,7 @@ class Logs {
   Leader* LeaderOf(const ReadIndex::Wait& wait);
   void OnFrame(const Process& from, const LogFrame& frame);
   void Tick();
+  void Survey();
   std::vector<ShardReport> ReportsOf(const std::set<ShardId>& shards) const;
   void OfferLeftovers();
   RollCall::Roll RollOf(const Process& owner) const;
@@ -108,7 +109,9 @@ class Logs {
   std::set<ShardId> stood_for_;  // No others have anything to report.
   std::vector<ShardId> untold_;  // In this round of reports.
   Instant round_ends_;
+  Duration partners_round_trip_{};  // The least.
   Ticker ticker_;
+  Ticker survey_ticker_;
   Ticker leftover_ticker_;
   Lifetime life_;
 };

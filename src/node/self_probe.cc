@@ -56,7 +56,7 @@ uint64_t SelfProbe::Readings::lasting_us() const {
 }
 
 SelfProbe::SelfProbe(Runtime& runtime, Peers& peers, const ClusterMap& map)
-    : runtime_(runtime), peers_(peers), map_(map), beat_(runtime, kBeat, [this] { Beat(); }) {
+    : runtime_(runtime), peers_(peers), map_(map) {
   peers.Serve<Echo>([](const Process&, Echo echo, Responder<Echo> respond) { respond(std::move(echo.padding)); });
   peers.Serve<PingFor>(life_.Bind([this](const Process&, const PingFor& ask, Responder<PingFor> respond) {
     PingForLeader(ask.node, std::move(respond));
@@ -65,6 +65,7 @@ SelfProbe::SelfProbe(Runtime& runtime, Peers& peers, const ClusterMap& map)
     trial_bytes_ = trial.bytes_per_second / (1s / kTrialBurst);
     trial_until_ = runtime_.Now() + 3 * kBeat;
   }));
+  AwaitBeat();
   SampleLoop();
 }
 
@@ -146,7 +147,13 @@ void SelfProbe::NoteWork() {
   stolen_percents_[beats_ % stolen_percents_.size()] = StolenPercent(earlier, machine_times_, length);
 }
 
+// Not at the slow tick, where the probes would always meet every node's chores.
+void SelfProbe::AwaitBeat() {
+  runtime_.After(kBeat, life_.Bind([this] { Beat(); }));
+}
+
 void SelfProbe::Beat() {
+  AwaitBeat();
   stalls_[++beats_ % stalls_.size()] = {};
   if (loop_samples_ > 0) loop_.Add(std::exchange(lateness_, {}) / std::exchange(loop_samples_, 0));
   NoteWork();

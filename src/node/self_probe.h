@@ -50,6 +50,7 @@ class SelfProbe {
   };
 
   void SampleLoop();
+  void AwaitBeat();
   void Beat();
   void NoteWork();
   void ProbeLogDisk();
@@ -100,7 +101,6 @@ class SelfProbe {
   bool failing_work_ = false;
   Duration work_wait_{};
 
-  Ticker beat_;
   Lifetime pings_;
   Lifetime life_;
 };

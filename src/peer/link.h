@@ -65,6 +65,7 @@ class Link final : public StreamHandler, public std::enable_shared_from_this<Lin
   Instant heard_at() const { return heard_at_; }
   bool long_reply_arriving() const { return open() && long_reply_arriving_ && fresh(); }
   size_t backlog() const { return open() ? stream_->queued_bytes() : 0; }
+  Duration least_round_trip() const { return open() ? stream_->least_round_trip() : Duration(); }
   const Address& address() const { return address_; }
   const std::string& admin() const { return handshake_->admin(); }
   // Both require that the link is or was ready.

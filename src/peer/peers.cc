@@ -196,6 +196,11 @@ size_t Peers::Backlog(NodeId to, Lane lane) const {
   return found == impl_->contacts_.end() ? 0 : found->second.route(lane).backlog();
 }
 
+Duration Peers::LeastRoundTrip(NodeId to) const {
+  const auto found = impl_->contacts_.find(to);
+  return found == impl_->contacts_.end() ? Duration() : found->second.route(Lane::kLive).least_round_trip();
+}
+
 bool Peers::ShakingHands(NodeId node) const {
   const auto found = impl_->contacts_.find(node);
   return found != impl_->contacts_.end() && found->second.route(Lane::kLive).holdup() != Stream::Holdup::kUnknown;

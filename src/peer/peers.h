@@ -131,6 +131,8 @@ class Peers {
   void HangUp(NodeId node);
   // Bytes queued for `to` and not yet taken by the kernel. Past a hard limit the link is reset.
   size_t Backlog(NodeId to, Lane lane = Lane::kLive) const;
+  // Of the live link, as the kernel has measured it. Zero if there is none. It costs a system call.
+  Duration LeastRoundTrip(NodeId to) const;
 
   // Whether a dial of `node` on the live lane waits for a TLS handshake, at either end. A call that has failed
   // meanwhile shows nothing about its address. This ends within DialClock::kLongestWait of the other end's time.

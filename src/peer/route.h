@@ -65,6 +65,7 @@ class Route final : public Link::Owner {
   bool empty() const { return links_.empty() && waiting_.empty(); }
   // Of all links, as a reply goes back on the one that asked.
   size_t backlog() const;
+  Duration least_round_trip() const { return linked() ? current_->least_round_trip() : Duration(); }
   bool long_reply_arriving() const { return std::ranges::any_of(links_, &Link::long_reply_arriving); }
   // That of its dial, if it has no link.
   Stream::Holdup holdup() const {

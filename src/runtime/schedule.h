@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <utility>
 
 #include "runtime/runtime.h"
@@ -23,7 +24,26 @@ inline void AtNextBeat(Runtime& runtime, Duration period, Task task, Duration ph
   runtime.After(period - (SinceBeat(runtime, period) + period - phase) % period, std::move(task));
 }
 
-// Runs a task at a fixed interval until it is destroyed. The task may destroy it.
+// What nobody waits for is done at multiples of this on the wall clock, or of half of it. So a process wakes once for
+// all its chores, each link gets one packet for them, and those of all peers arrive together. See
+// journal/one-slow-tick.md.
+inline constexpr Duration kSlowTick = 100ms;
+
+// The time until the multiple of `period` that is nearest to `delay` from now, among those that are still to come.
+inline Duration RoundToBeat(Runtime& runtime, Duration delay, Duration period) {
+  const Duration since = SinceBeat(runtime, period);
+  return std::max((since + delay + period / 2) / period * period, period) - since;
+}
+
+// The time until a chore is next due. It is rounded to the slow tick, if `interval` is a multiple of half of that.
+inline Duration UntilChore(Runtime& runtime, Duration interval) {
+  for (const Duration period : {kSlowTick, kSlowTick / 2}) {
+    if (interval >= period && interval % period == Duration()) return RoundToBeat(runtime, interval, period);
+  }
+  return interval;
+}
+
+// Runs a task at a fixed interval, as UntilChore rounds it, until it is destroyed. The task may destroy it.
 class Ticker {
  public:
   Ticker(Runtime& runtime, Duration interval, Task task)
@@ -33,7 +53,7 @@ class Ticker {
 
  private:
   void Arm() {
-    runtime_.After(interval_, life_.Bind([this] {
+    runtime_.After(UntilChore(runtime_, interval_), life_.Bind([this] {
       Arm();
       task_();
     }));

@@ -1,6 +1,7 @@
 #include "store/folder.h"
 
 #include "runtime/damage.h"
+#include "runtime/schedule.h"
 
 namespace tercet {
 namespace {
@@ -26,7 +27,7 @@ Folder::Folder(Disk& disk, std::string path, bool durable, std::shared_ptr<Block
       descriptors_(limits.descriptors) {}
 
 void Folder::Sweep(Runtime& runtime, std::shared_ptr<Folder> folder) {
-  runtime.After(kSweepEvery, [&runtime, folder = std::move(folder)] {
+  runtime.After(UntilChore(runtime, kSweepEvery), [&runtime, folder = std::move(folder)] {
     const bool in_use = folder.use_count() > 1;
     std::vector<std::string> doomed;
     std::vector<Spares::Spare> retired;
@@ -54,7 +55,7 @@ void Folder::Sweep(Runtime& runtime, std::shared_ptr<Folder> folder) {
 }
 
 void Folder::Watch(Runtime& runtime, std::weak_ptr<Folder> folder) {
-  runtime.After(kWatchEvery, [&runtime, folder = std::move(folder)] {
+  runtime.After(UntilChore(runtime, kWatchEvery), [&runtime, folder = std::move(folder)] {
     const std::shared_ptr<Folder> watched = folder.lock();
     if (!watched) return;
     watched->ReportErrors(runtime);

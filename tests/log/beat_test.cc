@@ -36,6 +36,14 @@ TEST_F(Beat, AnOwnerSyncsItsOwnStreamTogetherWithTheOneThatItFollows) {
 // It takes two flushes to learn when the next is due.
 TEST_F(Beat, SoDoOwnersThatAreBusyForLongAfterTheBeat) { EXPECT_LE(SyncsAt(SyncPace::kStream, 2ms), 2 * (kBeats + 2)); }
 
+// Its own copy is not needed before the partner's answer is back.
+TEST_F(Beat, SoDoesOneWhoseLinksAreLong) {
+  world.SlowLink(host('a'), host('b'), {.delay = 2ms});
+  SyncsAt(SyncPace::kStream);
+  ASSERT_EQ(node('a').peers.LeastRoundTrip(NodeIdOf("b")), 4ms);
+  EXPECT_LE(SyncsAt(SyncPace::kStream), 2 * (kBeats + 10));
+}
+
 TEST_F(Beat, AFlushThatComesLateInItsBeatDoesNotWaitForThoseOfTheNext) {
   const auto flush = [this](char owner, ShardId shard) {
     node(owner).logs.AtPace(SyncPace::kStream, [&] { node(owner).logs.AppendWrites(shard, "w", false, {}); });

@@ -19,7 +19,8 @@ class Outbox {
  public:
   enum class Priority : uint8_t {
     kNow,
-    kLate,  // Nobody waits for it.
+    kUnhurried,  // It leaves by the slow beat.
+    kLate,       // Nobody waits for it. In a wide cluster it leaves by the slow tick.
   };
 
   // What waits for one peer. It lasts as long as the outbox.
@@ -54,6 +55,9 @@ class Outbox {
 
   // For the records that are sent with kNow.
   void SetPace(SyncPace pace) { pace_ = pace; }
+  void SetWide(bool wide) { wide_ = wide; }
+  // The least round trip to any peer that has been sent a stream's records `since` then. Zero if there is none.
+  Duration LeastRoundTripOfStreams(Instant since) const;
   // An epoch is ending, so all that waits leaves in this turn of the loop.
   void Hurry();
   const Detours& detours() const { return detours_; }
@@ -62,7 +66,7 @@ class Outbox {
   void EndPiece(Queue& queue);
   static void EndRun(Queue& queue);
   void Note(Queue& queue, Priority priority);
-  void AwaitSlowBeat();
+  void AwaitBeat(Priority priority);
   void FlushUpTo(Priority priority);
   void Flush(Queue& queue);
 
@@ -72,7 +76,9 @@ class Outbox {
   std::map<NodeId, Queue> queues_;
   std::vector<Queue*> waiting_;
   SyncPace pace_ = SyncPace::kNow;
+  bool wide_ = false;
   bool beat_set_ = false;
+  bool tick_set_ = false;
   Deferred flush_;
   Lifetime life_;
 };

@@ -31,7 +31,7 @@ WatermarkStore::WatermarkStore(Runtime& runtime, const ClusterMap& map, const Id
       map_(map),
       identity_(identity),
       commits_(std::move(commits)),
-      save_(runtime, kSaveEvery, [this] { return Save(); }),
+      save_(runtime, kSaveEvery, [this](bool) { return Save(); }),
       ticker_(runtime, kSaveEvery, [this] { save_.Request(); }) {}
 
 std::vector<ShardCommit> WatermarkStore::Recover() {

@@ -25,15 +25,17 @@ Result<> ReplaceEndMark(Disk& disk, LogPosition position) {
 }
 
 Result<> EndMarkWriter::Write(Disk& disk, LogPosition position) {
-  if (file_ && file_->Links() == 0U) file_ = nullptr;
-  if (!file_) {
+  uint64_t links = file_ ? file_->Links().value_or(1) : 0;
+  if (links == 0) {
+    file_ = nullptr;
     auto opened = disk.Open(kPath, OpenMode::kWrite);
     if (!opened) return Fail(opened.error());
     file_ = std::move(*opened);
     if (auto named = disk.SyncFolder("node"); !named) return named;
+    links = file_->Links().value_or(1);
   }
   // Under a second name it is part of somebody's copy, whose log does not go on.
-  if (file_->Links().value_or(1) > 1) {
+  if (links > 1) {
     file_ = nullptr;
     return disk.Remove(kPath);
   }

@@ -54,12 +54,16 @@ class Wal {
     work();
     pace_ = before;
   }
-  // The same for a flush of this owner. Only this takes kStream.
+  // The same for a flush of this owner. Only this takes kStream. A sync that begins within `slack` holds nobody up.
   template <class Work>
-  void AtPaceOf(NodeId owner, SyncPace pace, const Work& work) {
+  void AtPaceOf(NodeId owner, SyncPace pace, const Work& work, Duration slack = {}) {
     AtPace(pace, work);
-    if (pace == SyncPace::kStream) GatherStreams(owner);
+    if (pace == SyncPace::kStream) GatherStreams(owner, slack);
   }
+  // In a wide cluster, late records are synced once in a slow tick.
+  void SetWide(bool wide) { wide_ = wide; }
+  // Whether the last sync had only such records.
+  bool synced_at_tick() const { return synced_at_tick_; }
   // Runs `task` once all that has been appended so far is synced.
   void AfterSync(Task task);
   // The record is no longer needed. Its space is reused only after all that has been appended so far is synced.
@@ -124,7 +128,7 @@ class Wal {
   struct Writer;
 
   void StartChunk(SegmentId segment, uint32_t offset);
-  void GatherStreams(NodeId arrived);
+  void GatherStreams(NodeId arrived, Duration slack);
   void RequestFlush();
   void Flush();
   void Write(SegmentId reused);
@@ -157,7 +161,11 @@ class Wal {
   SyncPace pace_ = SyncPace::kNow;
   bool due_ = false;  // Someone is waiting for the open chunk.
   StreamArrivals arrivals_;
-  std::optional<Instant> gathering_since_;  // When the open chunk got its first flush of a stream.
+  std::optional<Instant> gathering_until_;  // The latest that all flushes of streams in the open chunk can bear.
+  bool wide_ = false;
+  bool open_awaited_ = false;  // The chunk has a record that is not late.
+  bool written_awaited_ = false;
+  bool synced_at_tick_ = false;
   bool beat_set_ = false;
   bool writing_ = false;
   bool full_ = false;
@@ -174,6 +182,7 @@ class Wal {
   SegmentId replaced_upto_ = 0;
   bool keeps_end_marks_ = false;
   bool end_mark_unsynced_ = false;
+  bool end_mark_awaits_ticks_ = false;
   bool end_mark_failed_ = false;  // A write or a sync of it has, so it needs a new file.
   SegmentId last_of_version_1_ = 0;
   Instant written_at_;
@@ -186,6 +195,7 @@ class Wal {
   Deferred retire_;
   Ticker ticker_;
   Lifetime gathering_;
+  Lifetime quiet_;
   Lifetime life_;
 };
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "cluster/cluster_map.h"
+#include "log/wal/beats.h"
 #include "runtime/schedule.h"
 
 namespace tercet {
@@ -51,7 +52,6 @@ class UnhurriedReads {
 
  private:
   static constexpr size_t kWorthPackets = 512;
-  static constexpr size_t kNodesOfAWideCluster = 16;
 
   void BeginAll() {
     wait_.Reset();
