@@ -16,6 +16,23 @@ using Callback = Function<void(Args...)>;
 
 using Task = Callback<>;
 
+// A callback that does nothing once `token` has expired.
+template <class F>
+struct BoundCallback {
+  std::weak_ptr<const void> token;
+  F function;
+
+  template <class... Args>
+  void operator()(Args&&... args) {
+    if (!token.expired()) function(std::forward<Args>(args)...);
+  }
+};
+
+template <class F>
+BoundCallback<F> BindTo(std::weak_ptr<const void> token, F function) {
+  return {std::move(token), std::move(function)};
+}
+
 // Lets an object hand out callbacks that do nothing once it is gone. Bound callbacks run on the event loop only.
 class Lifetime {
  public:
@@ -24,10 +41,8 @@ class Lifetime {
   Lifetime& operator=(const Lifetime&) = delete;
 
   template <class F>
-  auto Bind(F function) const {
-    return [alive = std::weak_ptr<char>(token_), function = std::move(function)](auto&&... args) mutable {
-      if (!alive.expired()) function(std::forward<decltype(args)>(args)...);
-    };
+  BoundCallback<F> Bind(F function) const {
+    return {token_, std::move(function)};
   }
 
   // Cancels every callback bound so far.

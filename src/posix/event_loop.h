@@ -66,7 +66,8 @@ class EventLoop {
   }
 
   void Post(Task task) { posted_.push_back(std::move(task)); }
-  void After(Duration delay, Task task);
+  // If `token` expires first, the task is dropped, and costs no wake-up.
+  void After(Duration delay, Task task, std::optional<std::weak_ptr<const void>> token = {});
   // Calls OnTurnEnd when no posted task is left.
   void AtTurnEnd(std::shared_ptr<Watcher> watcher) { at_turn_end_.push_back(std::move(watcher)); }
   void Submit(Task task);
@@ -88,7 +89,9 @@ class EventLoop {
     Instant due;
     uint64_t order;
     Task task;
+    std::optional<std::weak_ptr<const void>> token;
 
+    bool cancelled() const { return token && token->expired(); }
     bool operator<(const Timer& other) const { return std::tie(due, order) > std::tie(other.due, other.order); }
   };
 
@@ -112,6 +115,8 @@ class EventLoop {
   bool PrepareToSleep();
   void RunSubmitted();
   void RunTimers();
+  Timer TakeFirstTimer();
+  void DropCancelledTimers();
   void EndTurn();
   void MeasureTurn();
   void RunBatch(std::vector<Task>& tasks);

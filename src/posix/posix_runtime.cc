@@ -115,6 +115,9 @@ class Impl final : public PosixRuntime {
 
   void Post(Task task) override { loop_->Post(std::move(task)); }
   void After(Duration delay, Task task) override { loop_->After(delay, std::move(task)); }
+  void AfterUnlessExpired(Duration delay, std::weak_ptr<const void> token, Task task) override {
+    loop_->After(delay, std::move(task), std::move(token));
+  }
   void ExpectStream(Duration length) override { loop_->ExpectStream(length); }
   void Offload(Pool pool, Task work, Task done) override {
     if (!loop_->halted()) pools_[static_cast<size_t>(pool)].Run(std::move(work), std::move(done));

@@ -70,8 +70,12 @@ class Runtime {
 
   // Runs `task` in this turn of the loop, after the ready input is handled and before output leaves.
   virtual void Post(Task task) = 0;
-  // There is no cancelling: bind the task to a Lifetime.
   virtual void After(Duration delay, Task task) = 0;
+  // To cancel a timer, bind its task. The loop does not wake for one whose token has expired.
+  template <class F>
+  void After(Duration delay, BoundCallback<F> task) {
+    AfterUnlessExpired(delay, std::move(task.token), std::move(task.function));
+  }
   // Says that requests will stream in for this long. The loop may then rest between its turns, so that each does more
   // for its wake-up and its system calls. Input and timers may be a millisecond late.
   virtual void ExpectStream(Duration /*length*/) {}
@@ -118,6 +122,8 @@ class Runtime {
   }
 
  private:
+  virtual void AfterUnlessExpired(Duration delay, std::weak_ptr<const void> token, Task task) = 0;
+
   uint64_t memory_per_mille_ = 1000;
   Counters counters_;
   std::shared_ptr<DiskWatch> disk_watch_ = std::make_shared<DiskWatch>();

@@ -20,7 +20,8 @@ inline Duration SinceBeat(Runtime& runtime, Duration period) {
 }
 
 // Runs `task` when that is next `phase`. Many such tasks share one turn of the loop.
-inline void AtNextBeat(Runtime& runtime, Duration period, Task task, Duration phase = {}) {
+template <class F>
+void AtNextBeat(Runtime& runtime, Duration period, F task, Duration phase = {}) {
   runtime.After(period - (SinceBeat(runtime, period) + period - phase) % period, std::move(task));
 }
 

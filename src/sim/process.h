@@ -58,6 +58,9 @@ class Process final : public Runtime {
   uint64_t Random() override { return surroundings_.scheduler.random().Next(); }
   void Post(Task task) override;
   void After(Duration delay, Task task) override;
+  void AfterUnlessExpired(Duration delay, std::weak_ptr<const void> token, Task task) override {
+    After(delay, BindTo(std::move(token), std::move(task)));
+  }
   void Offload(Pool pool, Task work, Task done) override;
   ProcessDisk& disk() override { return disk_; }
   ProcessNetwork& network() override { return network_; }

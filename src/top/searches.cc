@@ -38,9 +38,8 @@ void TopSearches::Offload(std::shared_ptr<Blocking> search, Done done) {
 }
 
 void TopSearches::Start(const std::shared_ptr<Pending>& pending, Instant deadline, ByteBudget::Grant place) {
-  runtime_.After(std::max(deadline - runtime_.Now(), Duration()), [weak = std::weak_ptr(pending)] {
-    if (const auto late = weak.lock()) late->Finish(Fail(TooSlow()));
-  });
+  runtime_.After(std::max(deadline - runtime_.Now(), Duration()),
+                 BindTo(pending, [weak = std::weak_ptr(pending)] { weak.lock()->Finish(Fail(TooSlow())); }));
   runtime_.Compute(
       Pool::kRead,
       [weak = std::weak_ptr(pending->search)]() -> Result<Found> {

@@ -42,6 +42,17 @@ TEST_F(Loop, TimersRunInOrderAndNeverEarly) {
   EXPECT_THAT(order, ElementsAre(0, 1, 2));
 }
 
+TEST_F(Loop, DoesNotWakeForCancelledTimers) {
+  Lifetime cancelled;
+  runtime_->After(1ms, [&] { cancelled.Reset(); });
+  for (int i = 1; i <= 50; ++i) runtime_->After(50ms + i * 2ms, cancelled.Bind([] { ADD_FAILURE(); }));
+  const Lifetime kept;
+  runtime_->After(160ms, kept.Bind([this] { runtime_->Stop(); }));
+  const uint64_t first = runtime_->CurrentTurn().number;
+  ASSERT_TRUE(runtime_->Run());
+  EXPECT_LT(runtime_->CurrentTurn().number - first, 10U);
+}
+
 TEST_F(Loop, CountsATurnThatWorksLongButNotOneThatIsKeptFromItsCore) {
   const auto long_turns = [this] { return Counters(runtime_->counters())["loop.long_turns"]; };
   bool ran = false;

@@ -182,7 +182,7 @@ class Wal {
   SegmentId replaced_upto_ = 0;
   bool keeps_end_marks_ = false;
   bool end_mark_unsynced_ = false;
-  bool end_mark_awaits_ticks_ = false;
+  bool awaits_quiet_ = false;     // Each sync then begins that wait anew.
   bool end_mark_failed_ = false;  // A write or a sync of it has, so it needs a new file.
   SegmentId last_of_version_1_ = 0;
   Instant written_at_;
