@@ -204,6 +204,11 @@ void ConnectionTracker::OnRefused(Knowledge knowledge) {
   refusal_->in_all = std::max(refusal_->in_all, knowledge);
 }
 
+// A small call is repeated well within its fence. And refusals make programs cancel such calls, which would keep it up.
+void ConnectionTracker::OnTakenForRepeat(Instant until) {
+  if (Pipelines()) requests_.written().OnRefused({std::min(context_.now, until), context_.now, requests_.taken() + 1});
+}
+
 std::optional<uint64_t> ConnectionTracker::RepliesRead() const {
   constexpr size_t kShortestReply = 3;
   const uint64_t written = requests_.written_replies().all;
@@ -382,6 +387,11 @@ void ConnectionTracker::ProlongFences() {
   if (awaited && (call.in_outage || awaited != link::kNoSlot)) quarantine_.Prolong(call, *awaited, since, context_.now);
 }
 
+void ConnectionTracker::ReviveFences() {
+  const std::optional<RecentWrites::Refusals>& refusals = requests_.written().refusals();
+  if (refusals && !cancelled_) quarantine_.Revive(SenderOfWrites(), *refusals, context_.now);
+}
+
 void ConnectionTracker::OnResume(const Flow& flow) {
   if (!stalled_ || hung_up() || !FindsHangUp(true)) return;
   OnHangUp(flow);
@@ -402,13 +412,15 @@ void ConnectionTracker::KeepDoubt(bool has_input, uint64_t question) {
   }
   if (std::exchange(doubted_.orders, requests_.taken()) != requests_.taken()) {
     doubted_.exact &= exact;
-    const LostWrites lost =
+    const LostWrites writes =
         doubted_.exact ? requests_.Lost(/*held=*/true, doubted_.marks) : LostWrites{.slots = {kSlotCount}};
     doubted_.marks = requests_.written().end();
-    quarantine_.Widen(*doubt_, lost, context_.now);
+    quarantine_.Widen(*doubt_, writes, context_.now);
   }
+  const bool lost = may_be_gone() || cut_off_;
+  if (!std::exchange(doubted_.lost, lost) && lost) ReviveFences();
   doubt_->has_input = has_input;
-  doubt_->answered = may_be_gone() || cut_off_ ? 0 : question;
+  doubt_->answered = lost ? 0 : question;
   if (before != nullptr && before != doubt_) SenderQuarantine::Withdraw(*before, client_.id);
 }
 
@@ -461,6 +473,7 @@ void ConnectionTracker::Fence(bool writes, bool in_order) {
   Remains remains = Describe();
   if (std::exchange(stake_, Stake::kWrites) == Stake::kWrites) remains.unfinished = {};
   const LostWrites lost = writes ? requests_.Lost(/*held=*/false) : LostWrites();
+  if (writes) ReviveFences();
   const SenderQuarantine::Ending ending = cancelled_ || in_order ? kLenient : hung_up() ? kHungUp : kCutOff;
   if (quarantine_.Raise(remains, lost, context_.now, ending)) context_.runtime.Count("gateway.sender_fenced");
 }

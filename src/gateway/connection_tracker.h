@@ -8,6 +8,7 @@ namespace tercet::gateway {
 // Follows one connection's calls, and when it ends fences only what its library can still repeat or continue:
 //
 //  - the unfinished call's writes that may have reached a node, if the client may lack a reply of it;
+//  - those of the earlier call that it repeats, if it is a pipeline and has been refused for that;
 //  - its watch and its open MULTI.
 //
 // The fence is lenient if the client has closed in order with every reply read, or has itself hung up within 100 ms of
@@ -88,6 +89,8 @@ class ConnectionTracker {
   void Learn(Knowledge knowledge) { known_ = std::max(known_, knowledge); }
   // The client learns from a refusal only once its call is over, or the refusal is old and has been read.
   void OnRefused(Knowledge knowledge);
+  // The refusal is of a fence for writes that stands, or stood, until then.
+  void OnTakenForRepeat(Instant until);
   void OnAdmitted(bool guarded) {
     attempt_.admitted += guarded ? 1 : 0;
     first_call_until_ = std::min(first_call_until_, context_.now);
@@ -176,6 +179,7 @@ class ConnectionTracker {
   void Fence(bool writes, bool in_order = false);
   SenderQuarantine::SlowCall AsSlowCall() const;
   void ProlongFences();
+  void ReviveFences();
   void KeepDoubt(bool has_input, uint64_t question);
   void WithdrawDoubt();
 
@@ -195,6 +199,7 @@ class ConnectionTracker {
   struct Doubted {
     bool exact = false;  // Otherwise it has every slot.
     bool lenient = false;
+    bool lost = false;  // The client may be gone, or cut off.
     uint64_t orders = UINT64_MAX;
     uint64_t marks = 0;
   } doubted_;

@@ -61,6 +61,8 @@ void QuarantineCheck::OnTurnedAway(const Write& write, Verdict verdict) {
   const bool continues = verdict == Verdict::kMayContinue;
   context_.runtime.Count(crash ? "gateway.write_refused_after_crash" : "gateway.repeat_refused");
   if (blamed_ != nullptr) quarantine_.OnRefused(*blamed_, context_.now);
+  if (blamed_ != nullptr && blamed_->kind == Kind::kWrote && !quarantine_.IsLenient(*blamed_))
+    connection_tracker_.OnTakenForRepeat(blamed_->until);
   if (write.keyless()) {
     // It may be only a heartbeat, and so tells the program nothing about its transactions with keys.
     if (continues && !std::exchange(keyless_warned_, true)) blamed_->OnWarned(/*keyless=*/true);

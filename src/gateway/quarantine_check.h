@@ -104,8 +104,8 @@ class QuarantineCheck {
   ConnectionTracker& connection_tracker_;
 
   uint64_t look_serves_until_ = 0;  // The end of the present input.
-  bool looked_ = false;   // For that.
-  uint64_t hang_up_ = 0;  // The latest by then, until the threads have noticed all those.
+  bool looked_ = false;             // For that.
+  uint64_t hang_up_ = 0;            // The latest by then, until the threads have noticed all those.
   std::optional<Instant> awaits_sibling_until_;
   std::vector<RemoteCallers::Awaited> older_;
   bool has_called_for_write_ = false;
@@ -113,9 +113,9 @@ class QuarantineCheck {
   uint64_t question_ = 0;
   bool after_crash_ = false;
   uint64_t version_ = 0;
-  std::vector<SenderQuarantine::Fence*> near_;    // Those that may matter, as of that version.
+  std::vector<SenderQuarantine::Fence*> near_;      // Those that may matter, as of that version.
   std::vector<SenderQuarantine::Fence*> answered_;  // Doubts that have left those until the next look.
-  SenderQuarantine::Fence* blamed_ = nullptr;     // For the last verdict.
+  SenderQuarantine::Fence* blamed_ = nullptr;       // For the last verdict.
   SenderQuarantine::Fence* warned_by_ = nullptr;  // It counts this connection once, and holds to the end of that call.
   bool keyless_warned_ = false;
   const Write* waiting_ = nullptr;

@@ -5,7 +5,7 @@ import sys
 import time
 
 from known.marks import known, promised
-from ops.gateways import SHAPE, Client, by_hand, on_another_machine, open_to_other_machines
+from ops.gateways import SHAPE, Client, batch_from_afar, by_hand, on_another_machine, open_to_other_machines
 from support.cluster import Cluster
 
 
@@ -78,26 +78,6 @@ for _ in range(2):
         promised(replies[1] == ":2", "a call that was cancelled raised a fence")
 
 
-def batch_from_afar(folder, script):
-    """Gives the words that the script prints. Its `batch` sends so many INCRs at once, and returns the first reply."""
-    start = """
-import socket, subprocess, sys, time
-
-def connect():
-    client = socket.create_connection(("10.9.9.1", int(sys.argv[1])))
-    client.sendall(b"AUTH meter-password\\r\\n")
-    client.recv(99)
-    return client, client.makefile("rb")
-
-def batch(connection, count=200):
-    connection[0].sendall(b"".join(b"INCR n%d\\r\\n" % number for number in range(count)))
-    return [connection[1].readline() for _ in range(count)][0].decode().split()[0]
-"""
-    with open_to_other_machines(folder) as (cluster, port, launch):
-        program = on_another_machine(cluster, launch(), sys.executable, "-c", start + script, port)
-        return program.communicate()[0].split()
-
-
 @known("QR3", seconds=15)
 def test_one_lost_probe_does_not_quarantine_a_finished_batch(tmp_path):
     first, second = batch_from_afar(tmp_path, """
@@ -110,31 +90,6 @@ print(batch(connect()))
 """)
     assert first == ":1"
     promised(second == ":2", "a batch was refused though no connection was lost")
-
-
-@known("QR5", seconds=25)
-def test_a_long_repeat_that_is_lost_too_leaves_its_refused_writes_in_quarantine(tmp_path):
-    """The repeat's later pieces are reads, which keep its call going for longer than the first fence lasts."""
-    first, second, third = batch_from_afar(tmp_path, """
-def lose(connection):
-    connection[0].sendall(b"GET ")
-    time.sleep(0.5)
-    connection[0].shutdown(socket.SHUT_RDWR)
-    time.sleep(0.2)
-
-lost = connect()
-print(batch(lost))
-lose(lost)
-lost = connect()
-print(batch(lost))
-for _ in range(60):
-    lost[0].sendall(b"GET n0\\r\\n" * 200)
-    time.sleep(0.2)
-lose(lost)
-print(batch(connect()))
-""")
-    assert first == ":1"
-    promised(second == third == "-UNCERTAIN", "one INCR counted twice")
 
 
 @known("QR6", seconds=15)

@@ -5,6 +5,7 @@ import signal
 import socket
 import ssl
 import subprocess
+import sys
 import tempfile
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -147,3 +148,23 @@ def on_another_machine(cluster, pid, *command):
         nsenter --target={pid} --net sh -ec 'ip address add 10.9.9.1/24 dev near; ip link set near up'
         exec "$@"
         """, "sh", *command)
+
+
+def batch_from_afar(folder, script):
+    """Gives the words that the script prints. Its `batch` sends so many INCRs at once, and returns the first reply."""
+    start = """
+import socket, subprocess, sys, time
+
+def connect():
+    client = socket.create_connection(("10.9.9.1", int(sys.argv[1])))
+    client.sendall(b"AUTH meter-password\\r\\n")
+    client.recv(99)
+    return client, client.makefile("rb")
+
+def batch(connection, count=200):
+    connection[0].sendall(b"".join(b"INCR n%d\\r\\n" % number for number in range(count)))
+    return [connection[1].readline() for _ in range(count)][0].decode().split()[0]
+"""
+    with open_to_other_machines(folder) as (cluster, port, launch):
+        program = on_another_machine(cluster, launch(), sys.executable, "-c", start + script, port)
+        return program.communicate()[0].split()

@@ -245,6 +245,42 @@ TEST_F(GatewayRepeats, APipelineThatTakesHalfAMinuteToArriveIsKnownFromItsStartT
   EXPECT_EQ(std::ranges::count_if(Replies(other, 15'000), testing::Matches(StartsWith("-UNCERTAIN"))), 15'000);
 }
 
+// The first repeat is cut off before it has got as far as the original.
+TEST_F(GatewayRepeats, ALongRepeatThatIsLostTooIsKnownTheThirdTimeThoughAReloadComesBetween) {
+  const auto trickle = [&](PlainClient& client, int count) {
+    for (int i = 0; i < count; ++i) {
+      client.Send({"INCR", healthy + std::to_string(i)});
+      if (i % 100 == 99) world.RunFor(200ms);
+    }
+  };
+  trickle(app, 8000);
+  GiveUpOn({{"GET", held}});
+  trickle(other, 7000);
+  gateway.Restart();
+  other.Send({"GET", held});
+  world.RunFor(1s);
+  other.Close();
+  PlainClient third(cluster, gateway);
+  trickle(third, 8000);
+  EXPECT_EQ(std::ranges::count_if(Replies(third, 8000), testing::Matches(StartsWith("-UNCERTAIN"))), 8000);
+}
+
+TEST_F(GatewayRepeats, RepeatsThatAreAllLostKeepTheirFenceForAMinute) {
+  const Pipeline pipeline(100, {"INCR", healthy});
+  Send(app, pipeline);
+  GiveUpOn({{"GET", held}});
+  const Instant lost = world.Now();
+  for (bool refused = true; refused; world.RunFor(2s)) {
+    ASSERT_LT(world.Now() - lost, 64s);
+    PlainClient again(cluster, gateway);
+    Send(again, pipeline);
+    refused = again.Next().starts_with("-UNCERTAIN");
+    again.stream().Write("GET ");
+    world.RunFor(200ms);
+  }
+  EXPECT_GT(world.Now() - lost, 60s);
+}
+
 TEST_F(GatewayRepeats, AClientThatNeverBacksOffIsRefusedForTenSeconds) {
   const Pipeline pipeline(100, {"INCR", healthy});
   Send(app, pipeline);
@@ -415,6 +451,17 @@ TEST_F(GatewayRepeats, NorIsTheSamePipelineWhileTheFirstIsStillAwaited) {
   EndOutage();
   EXPECT_THAT(Replies(app, 2), Each(StartsWith(":")));
   EXPECT_THAT(other.Next(), StartsWith(":"));
+}
+
+TEST_F(GatewayRepeats, AStreamKeepsPaceBesideALongCallThatHasStalled) {
+  Send(app, Pipeline(1000, {"INCR", healthy}));
+  app.Send({"GET", held});
+  world.RunFor(1s);
+  for (int i = 0; i < 3000; ++i) {
+    other.Send({"INCR", healthy});
+    world.RunFor(100us);
+  }
+  EXPECT_GT(other.replies_waiting(), 2500U);
 }
 
 using FreshGatewayRepeats = Script;

@@ -42,12 +42,18 @@ void RecentWrites::DropUpTo(uint64_t end) {
   if (empty()) summary_ = 0;
 }
 
+void RecentWrites::ForgetRefusalsBefore(Instant time) {
+  if (refusals_ && refusals_->last < time && refusals_->orders <= answered_orders_) refusals_.reset();
+}
+
 void RecentWrites::ForgetBefore(Instant time) {
+  ForgetRefusalsBefore(time);
   if (coarse_ && coarse_->at < time) coarse_.reset();
   while (!ages_.empty() && ages_.front().at < time) DropUpTo(ages_.front().end);
 }
 
 void RecentWrites::Forget() {
+  ForgetRefusalsBefore(Instant::max());
   coarse_.reset();
   DropUpTo(end());
 }
@@ -100,6 +106,7 @@ void RecentWrites::Export(Trail& trail) const {
     if (pending.mark) trail.marks += RawBytes(pending.mark);
   }
   for (const Age& age : ages_) trail.ages.push_back({age.end - first_, age.at.time_since_epoch()});
+  if (refusals_) trail.refusals = {refusals_->first.time_since_epoch(), refusals_->last.time_since_epoch()};
   if (!coarse_) return;
   trail.guarded_slots = ListOf(coarse_->guarded);
   trail.versioned_slots = ListOf(coarse_->versioned);
@@ -112,6 +119,7 @@ void RecentWrites::Import(const Trail& trail) {
     summary_ |= answered_.back().summary();
   }
   for (const Trail::Age& age : trail.ages) ages_.push_back({std::min(age.marks, end()), Instant(age.at)});
+  if (trail.refusals) refusals_ = {Instant(trail.refusals->first), Instant(trail.refusals->last)};
   ImportSlots(trail.guarded_slots, Instant(trail.slots_at));
   for (const Slot slot : trail.versioned_slots) CoarseAt(Instant(trail.slots_at)).versioned.set(slot % kSlotCount);
 }

@@ -26,10 +26,17 @@ struct LostWrites {
 // Invariant: a mark goes only when it is forgotten, or its order was never sent. For want of memory it becomes a slot.
 class RecentWrites {
  public:
-  bool empty() const { return pending_.empty() && answered_.empty() && !coarse_; }
+  // The call is itself a repeat, and fences that stood between these times have refused parts of it.
+  struct Refusals {
+    Instant first;
+    Instant last;
+    uint64_t orders = 0;  // Up to the last.
+  };
+
+  bool empty() const { return pending_.empty() && answered_.empty() && !coarse_ && !refusals_; }
   // Versioned writes alone can be repeated with no harm.
   bool has_guarded() const {
-    return guarded_pending_ > 0 || guarded_end_ > first_ || (coarse_ && coarse_->has_guarded);
+    return guarded_pending_ > 0 || guarded_end_ > first_ || (coarse_ && coarse_->has_guarded) || refusals_;
   }
   size_t size() const { return answered_.size() + pending_.size(); }
   size_t bytes() const { return answered_.size() * sizeof(Mark); }
@@ -39,14 +46,20 @@ class RecentWrites {
   uint64_t end() const { return first_ + answered_.size(); }
 
   // The mark counts unless the order is given up unsent, or else `in_any_case`.
-  void OnTaken(uint64_t order, Mark mark, bool in_any_case = false) {
+  [[gnu::always_inline]] void OnTaken(uint64_t order, Mark mark, bool in_any_case = false) {
     pending_.push_back({order, in_any_case, mark});
     summary_ |= mark.summary();
     guarded_pending_ += mark.guarded() ? 1 : 0;
   }
+  void OnRefused(Refusals latest) {
+    if (refusals_) latest.first = std::min(latest.first, refusals_->first);
+    refusals_ = latest;
+  }
+  const std::optional<Refusals>& refusals() const { return refusals_; }
   void OnUnsent(uint64_t order);
   // The client has been given the replies to so many.
   void OnAnswered(uint64_t orders) {
+    answered_orders_ = orders;
     for (; !pending_.empty() && pending_.front().order < orders; pending_.pop_front()) {
       const Mark mark = pending_.front().mark;
       guarded_pending_ -= mark.guarded() ? 1 : 0;
@@ -99,16 +112,19 @@ class RecentWrites {
     if (mark.guarded()) guarded_end_ = end();
   }
   void DropUpTo(uint64_t end);
+  void ForgetRefusalsBefore(Instant time);
   Coarse& CoarseAt(Instant at);
   static std::vector<Slot> ListOf(const Slots& slots);
 
-  Ring<Pending> pending_;
+  std::deque<Pending> pending_;
   size_t guarded_pending_ = 0;
   uint64_t summary_ = 0;
   std::deque<Mark> answered_;
   uint64_t first_ = 0;        // So many have been dropped.
   uint64_t guarded_end_ = 0;  // Behind the last guarded one.
   Ring<Age> ages_;
+  uint64_t answered_orders_ = 0;
+  std::optional<Refusals> refusals_;
   std::unique_ptr<Coarse> coarse_;  // All that is older than the marks.
 };
 

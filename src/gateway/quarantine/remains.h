@@ -48,8 +48,12 @@ struct Trail {
     uint64_t marks = 0;  // So many had been answered by then.
     Duration at{};
   };
+  struct Refusals {
+    Duration first{};
+    Duration last{};
+  };
 
-  std::string marks;  // These five are its RecentWrites.
+  std::string marks;  // These five and the last are its RecentWrites.
   std::vector<Age> ages;
   std::vector<Slot> guarded_slots;
   std::vector<Slot> versioned_slots;
@@ -70,6 +74,7 @@ struct Trail {
   uint64_t refused = 0;
   bool first_call = false;
   Duration first_call_until{};
+  std::optional<Refusals> refusals;
 };
 
 }  // namespace tercet::gateway

@@ -262,8 +262,11 @@ Instant SenderQuarantine::LatestEnd(const Fence& fence, const SlowCall& call, In
       call.began < fence.raised.load() - kLongestWait || !fence.MayBeOf(call.sender)) {
     return Instant::min();
   }
-  const Instant began = std::max(fence.raised.load(), details_->resumed_at.load());
-  return call.in_outage ? now + kLength : std::min(now + kLength, began + kLongestCall);
+  return call.in_outage ? now + kLength : std::min(now + kLength, EndOfLongestCall(fence));
+}
+
+Instant SenderQuarantine::EndOfLongestCall(const Fence& fence) const {
+  return std::max(fence.raised.load(), details_->resumed_at.load()) + kLongestCall;
 }
 
 // Calls that wait side by side add their time once.
@@ -280,6 +283,20 @@ void SenderQuarantine::Prolong(const SlowCall& call, Slot slot, Instant since, I
 
 void SenderQuarantine::Restart(const SlowCall& call, Instant now) {
   for (Fence& fence : all()) RaiseTo(fence.until, LatestEnd(fence, call, now));
+}
+
+void SenderQuarantine::Revive(const Sender& sender, const RecentWrites::Refusals& refusals, Instant now) {
+  const auto stood = [&](const Fence& fence) {
+    return fence.kind == Kind::kWrote && fence.MayBeOf(sender) && !IsLenient(fence) &&
+           fence.raised.load() - kLongestWait <= refusals.last && refusals.first <= fence.until.load();
+  };
+  for (Fence& fence : all()) {
+    // The place of one that has ended may be taken at any moment.
+    if (!stood(fence) || fence.claimed.exchange(true)) continue;
+    if (stood(fence)) RaiseTo(fence.until, std::min(now + kLength, EndOfLongestCall(fence)));
+    fence.claimed = false;
+  }
+  ++table_->version;
 }
 
 std::map<std::string, SenderQuarantine::Tally> SenderQuarantine::Standing(Instant now) const {

@@ -107,7 +107,7 @@ class SenderQuarantine {
     std::atomic<Instant> refused_at;
     std::atomic<uint64_t> count;  // Of its writes, or its watched keys. kUncounted or more if some slots count whole.
     SlotSet whole;
-    MarkFilter filter;  // Of its marks in the MarkTable.
+    MarkFilter filter;                // Of its marks in the MarkTable.
     std::atomic<bool> versioned_too;  // As in LostWrites.
     std::atomic<bool> lenient;
     std::array<char, 10> unused;
@@ -168,6 +168,9 @@ class SenderQuarantine {
   // Unless it is in an outage, only for the fences that have the slot.
   void Prolong(const SlowCall& call, Slot slot, Instant since, Instant now);
   void Restart(const SlowCall& call, Instant now);
+  // A repeat that is lost too will be sent again, however long it took. So the fences for writes that stood when it
+  // was refused begin anew, even if they have ended, but last no longer than kLongestCall in all.
+  void Revive(const Sender& sender, const RecentWrites::Refusals& refusals, Instant now);
 
   struct Tally {
     size_t fences = 0;
@@ -217,6 +220,7 @@ class SenderQuarantine {
   bool Fold(const Fence& fence, Instant time);
   // Until when the call may keep the fence. Instant::min() if it has nothing to do with it.
   Instant LatestEnd(const Fence& fence, const SlowCall& call, Instant now) const;
+  Instant EndOfLongestCall(const Fence& fence) const;
   // For a sender that has found no place: one of its user, which then holds for all programs, or else one for
   // everybody.
   Fence& Overflow(Kind kind, const Sender& sender, Instant now);
