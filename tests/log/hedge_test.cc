@@ -50,6 +50,51 @@ TEST_F(ThirdMember, StepsInForAPartnerThatFreezesOrAnOwnersDiskThatStalls) {
   }
 }
 
+class ThirdMemberOfAStream : public ThirdMember {
+ protected:
+  ThirdMemberOfAStream() {
+    world.SlowHost(host('a'), {.delay = 4ms});
+    Stream(60);
+  }
+
+  // One write at each far beat. Gives the times that they took to commit.
+  std::vector<Duration> Stream(size_t writes) {
+    const Instant began = world.Now();
+    const LogIndex before = leader().last();
+    std::vector<Duration> took;
+    while (took.size() < writes && world.Now() - began < 10s) {
+      const auto appended = static_cast<int64_t>(leader().last() - before);
+      if (std::cmp_less(appended, writes) && world.Now() >= began + appended * kFarBeat) leader().AppendWrites("w");
+      world.RunFor(100us);
+      while (before + took.size() < leader().commit())
+        took.push_back(world.Now() - began - std::ssize(took) * kFarBeat);
+    }
+    return took;
+  }
+};
+
+TEST_F(ThirdMemberOfAStream, LetsAStallDelayOnlyItsFirstWrites) {
+  for (const char slow : {'b', 'a'}) {
+    host(slow).StallPool(Pool::kLog, true);
+    const std::vector<Duration> took = Stream(25);
+    host(slow).StallPool(Pool::kLog, false);
+    ASSERT_EQ(took.size(), 25U);
+    EXPECT_LT(took[0], 35ms) << slow;
+    EXPECT_LE(std::ranges::count_if(took, [](Duration each) { return each > 13ms; }), 3) << slow;
+    Stream(60);
+  }
+}
+
+TEST_F(ThirdMemberOfAStream, HearsLateAgainOnceThePartnerIsInTime) {
+  host('b').StallPool(Pool::kLog, true);
+  Stream(25);
+  host('b').StallPool(Pool::kLog, false);
+  Stream(5);
+  const uint64_t syncs = Syncs('c');
+  Stream(100);
+  EXPECT_LT(Syncs('c') - syncs, 75U);
+}
+
 TEST_F(ThirdMember, AppliesARecordAsItArrivesAndStillSaysWhatItHolds) {
   size_t calm = 0;
   for (size_t written = 1; written <= 20; ++written, Settle()) {

@@ -3,47 +3,49 @@
 namespace tercet {
 namespace {
 
-// One slow sync calls for little. A hurry that is needed again as soon as it has ended lasts twice as long.
-constexpr Duration kShortestHurry = 2ms;
-constexpr Duration kLongestHurry = 256ms;
+// The spare needs as long again, so it would seldom win if it were called sooner. See journal/tail-of-pipelines.md.
+constexpr double kOverdueAfterMedians = 2;
 
 }  // namespace
 
 Hedge::Hedge(Runtime& runtime, Hooks hooks)
     : runtime_(runtime),
       hooks_(std::move(hooks)),
-      patience_(runtime, [this] { Look(); }),
+      patience_(runtime, kOverdueAfterMedians, [this] { Look(); }),
       end_turn_(runtime, [this] { turn_.reset(); }) {}
 
-void Hedge::OnAppended(ShardId shard, LogIndex index) {
+void Hedge::OnAppended(ShardId shard, LogIndex index, NodeId partner) {
   if (!turn_) {
     turn_ = patience_.Now();
     end_turn_.Request();
     patience_.OnWaiting(shard, index);
   }
-  if (hurried_) return;
   patience_.LookSoon();
-  waits_.push_back({shard, index, *turn_});
+  waits_.push_back({shard, index, partner, *turn_});
+  if (late_partners_.contains(partner)) hooks_.call_spare(shard);
 }
 
 void Hedge::Look() {
-  while (!waits_.empty() && !hooks_.awaits(waits_.front().shard, waits_.front().index)) waits_.pop_front();
-  if (waits_.empty()) return;
-  if (patience_.Now() - waits_.front().began < patience_.limit()) return patience_.LookSoon();
-  Hurry();
-  for (const Wait& wait : std::exchange(waits_, {})) {
-    if (hooks_.awaits(wait.shard, wait.index)) hooks_.call_spare(wait.shard);
+  const Instant now = patience_.Now();
+  Partners overdue;
+  for (; !waits_.empty(); waits_.pop_front()) {
+    const Wait& wait = waits_.front();
+    if (!hooks_.awaits(wait.shard, wait.index)) {
+      if (!overdue.contains(wait.partner)) late_partners_.erase(wait.partner);
+    } else if (now - wait.began < patience_.limit()) {
+      break;
+    } else {
+      overdue.insert(wait.partner);
+    }
+    if (overdue.contains(wait.partner)) hooks_.call_spare(wait.shard);
   }
-}
-
-void Hedge::Hurry() {
-  runtime_.Count("log.hedged");
-  hurried_ = true;
-  const Instant now = runtime_.Now();
-  const bool again = now - hurry_ends_ < patience_.limit() + 2 * kFlushBeat + 1ms;
-  hurry_for_ = again ? std::clamp(2 * hurry_for_, kShortestHurry, kLongestHurry) : kShortestHurry;
-  hurry_ends_ = now + hurry_for_;
-  runtime_.After(hurry_for_, life_.Bind([this] { hurried_ = false; }));
+  for (const NodeId partner : overdue) {
+    if (late_partners_.insert(partner).second) runtime_.Count("log.hedged");
+  }
+  for (const Wait& wait : waits_) {
+    if (overdue.contains(wait.partner)) hooks_.call_spare(wait.shard);
+  }
+  if (!waits_.empty()) patience_.LookSoon();
 }
 
 }  // namespace tercet

@@ -20,6 +20,7 @@ struct ReplicaSet {
   Outbox::Queue* partner = nullptr;  // The first member that makes two copies with the owner.
   Outbox::Queue* spare = nullptr;    // The third member, if there is one.
   std::vector<Outbox::Queue*> voteless;
+  size_t partner_place = 0;  // Among the members.
   uint32_t number = 0;
 };
 

@@ -3,18 +3,20 @@
 #include <algorithm>
 #include <optional>
 
+#include "base/hedge_delay.h"
 #include "base/ids.h"
 #include "log/wal/beats.h"
 
 namespace tercet {
 
-// How long to wait for a partner before turning to the third member. A fixed time would always be passed on a long
-// link or a full loop, and the extra work would come just when it does harm.
+// How long to wait for a partner before turning to the third member.
 //
 // It times one wait after another, whoever ends them. So a partner that is slow for long does not become the measure.
 class Patience {
  public:
-  Patience(Runtime& runtime, Task look) : runtime_(runtime), look_(std::move(look)) {}
+  // The limit is that many `medians` of the waits.
+  Patience(Runtime& runtime, double medians, Task look)
+      : runtime_(runtime), look_(std::move(look)), limit_({medians, kLeast, kMost}, kLeast) {}
 
   // Runs `look` at the next beat.
   void LookSoon() {
@@ -38,11 +40,11 @@ class Patience {
   void OnReached(ShardId shard, uint64_t reached) {
     if (timed_ && timed_->shard == shard && timed_->goal <= reached) Learn(runtime_.Now());
   }
-  Duration limit() const { return 3 * usual_; }
+  Duration limit() const { return limit_.get(); }
 
  private:
-  static constexpr Duration kLeast = 1ms;
-  static constexpr Duration kMost = 10ms;
+  static constexpr Duration kLeast = 3ms;
+  static constexpr Duration kMost = 30ms;
 
   struct Timed {
     ShardId shard;
@@ -51,7 +53,7 @@ class Patience {
   };
 
   void Learn(Instant now) {
-    usual_ = std::clamp(usual_ + (now - timed_->began > usual_ ? usual_ : -usual_) / 16, kLeast, kMost);
+    limit_.Learn(now - timed_->began);
     timed_.reset();
   }
 
@@ -59,7 +61,7 @@ class Patience {
   Task look_;
   bool looking_ = false;
   Duration excused_{};
-  Duration usual_ = kLeast;  // About the median.
+  HedgeDelay limit_;
   std::optional<Timed> timed_;
   Lifetime life_;
 };

@@ -8,6 +8,8 @@ namespace {
 
 // The shard as which a wait for many is timed.
 constexpr ShardId kManyShards = std::numeric_limits<ShardId>::max();
+// An overdue echo costs a message for each shard.
+constexpr double kEchoOverdueAfterMedians = 3;
 
 }  // namespace
 
@@ -15,7 +17,7 @@ ReadIndex::ReadIndex(Runtime& runtime, Outbox& outbox, Hooks hooks)
     : runtime_(runtime),
       outbox_(outbox),
       hooks_(std::move(hooks)),
-      patience_(runtime, [this] { Look(); }),
+      patience_(runtime, kEchoOverdueAfterMedians, [this] { Look(); }),
       ask_(runtime, [this] { Ask(); }) {}
 
 void ReadIndex::Await(NodeId partner, const Wait& wait) { Add(partner, {wait}); }
