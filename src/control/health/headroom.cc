@@ -14,6 +14,7 @@ namespace {
 constexpr double kOverloadedLoop = 0.95;
 constexpr double kFullestAfterRelief = 0.9;
 static_assert(kBusyLoop < kFullestAfterRelief && kFullestAfterRelief < kOverloadedLoop);
+constexpr double kLeastHelpfulShare = 0.25;
 // Heirs are full for about this long while they replay.
 constexpr Duration kLastingOverload = 2s;
 // Loops that wait for a slow owner look as if they had room, so a relief that overloaded them could soon be repeated.
@@ -83,6 +84,9 @@ Room Headroom::RoomFor(std::span<const Patient* const> leaving, Room most) const
 bool Headroom::Needs(const Patient& owner) const {
   return owner.role() == Role::kWrite && overloaded_for_ >= kLastingOverload && BusyOf(owner) < kBusyLoop;
 }
+
+// Shards move whole, so a share that is worth less than one would move none.
+double Headroom::HelpfulShare() const { return std::max(kLeastHelpfulShare, shares_ / std::max(shards_, 1.0)); }
 
 void Headroom::NoteRecall() {
   too_few_shares_ = shares_;

@@ -23,6 +23,8 @@ class Headroom {
   Room RoomFor(std::span<const Patient* const> leaving, Room most = Room::kForAll) const;
   // Whether the others have been overloaded for a while, and this owner's loop could take some of their work.
   bool Needs(const Patient& owner) const;
+  // The least share that is of help to them.
+  double HelpfulShare() const;
   // An owner has got more because it was needed. So the present shares were too few, whatever the loops say later.
   void NoteRecall();
 

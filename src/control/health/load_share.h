@@ -81,12 +81,12 @@ class LoadShare {
     if (!full() && now - std::max(changed_at_, unwell_at_) >= wait) StepUp(now);
   }
 
-  // The node is needed, well or not. Returns whether its share has grown.
-  bool Recall(Instant now) {
+  // The node is needed, well or not, for a share of at least `least`. Returns whether its share has grown.
+  bool Recall(Instant now, double least) {
     if (full() || now - changed_at_ < pace_.step) return false;
-    // An eighth would be of little help.
-    level_ = std::max<size_t>(level_, 1);
-    StepUp(now);
+    do {
+      StepUp(now);
+    } while (!full() && share() < least);
     return true;
   }
 

@@ -547,7 +547,7 @@ void SlowNodeDetector::RecallIfNeeded(const Patient& patient, const Slowness& sl
     chart.useless_until = std::max(chart.useless_until, now + rest);
   }
   if (now < chart.useless_until || InOutage(patient.node->id())) return;
-  if (!headroom_.Needs(patient) || !chart.duties.Recall(now)) return;
+  if (!headroom_.Needs(patient) || !chart.duties.Recall(now, headroom_.HelpfulShare())) return;
   chart.recalled_until = now + kRecallRest;
   headroom_.NoteRecall();
   runtime_.Count("control.recalled");
