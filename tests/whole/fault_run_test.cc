@@ -26,6 +26,15 @@ TEST_P(GatewayFaultRun, KeepsEveryPromiseAndRecovers) {
 
 INSTANTIATE_TEST_SUITE_P(Seed, GatewayFaultRun, testing::Range<uint64_t>(41, 61), testing::PrintToStringParamName());
 
+class WideFaultRun : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(WideFaultRun, KeepsEveryPromiseAndRecovers) {
+  const RunResult result = RunWithFaults(GetParam(), {.wide = true});
+  EXPECT_EQ(result.failure, "") << result.details;
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, WideFaultRun, testing::Range<uint64_t>(1, 17), testing::PrintToStringParamName());
+
 class DeposedOwnerRun : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(DeposedOwnerRun, GivesNoOldAnswer) {

@@ -125,7 +125,11 @@ std::optional<Trouble> DemandRecovery(Cluster& cluster, Nemesis& nemesis, Worklo
 
 RunResult RunWithFaults(uint64_t seed, const RunOptions& options) {
   sim::Random random(~seed);
-  const Shape shape = Shape::Random(random);
+  Shape shape = Shape::Random(random);
+  if (options.wide) {
+    shape.writes = random.OneOf<uint32_t>({5, 6, 6, 7});
+    shape.shards = random.OneOf<uint32_t>({8, 16});
+  }
   // Some runs are slow and long, so that faults outlast the controller's graces and probations.
   const int stretch = random.OneIn(10) ? 8 : 1;
   const Nemesis::Pace pace{stretch * random.OneOf<Duration>({300ms, 700ms, 1500ms}), stretch * 4s};

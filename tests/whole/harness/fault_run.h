@@ -16,6 +16,8 @@ struct RunOptions {
   std::optional<bool> through_gateways;
   // Chaos sites that always fire, for paths that need several at once.
   std::vector<std::string> forced;
+  // Five to seven write nodes, so that each has one standby, and its heirs are no members.
+  bool wide = false;
 };
 
 struct RunResult {

@@ -126,6 +126,7 @@ int Main(int argc, char** argv) {
   uint32_t seconds = 8;
   std::optional<bool> gateways;
   std::vector<std::string> forced;
+  bool wide = false;
 
   CLI::App app("Runs simulated clusters under faults, and checks every answer.", "tercet_sim");
   app.add_option("--seeds", seeds, "A range, A-B, or one seed to see in detail")
@@ -139,9 +140,11 @@ int Main(int argc, char** argv) {
   app.add_option("--seconds", seconds, "Simulated time with faults")->capture_default_str();
   app.add_option("--gateways", gateways, "Whether clients go through gateways; by default, for every third seed");
   app.add_option("--force", forced, "Chaos sites that always fire, with commas between them")->delimiter(',');
+  app.add_flag("--wide", wide, "Five to seven write nodes, so that each has one standby");
   CLI11_PARSE(app, argc, argv);
 
-  RunOptions options{.length = std::chrono::seconds(seconds), .through_gateways = gateways, .forced = forced};
+  RunOptions options{
+      .length = std::chrono::seconds(seconds), .through_gateways = gateways, .forced = forced, .wide = wide};
   if (!faults.empty()) std::erase(options.faults.emplace(faults), "none");
   if (seeds.size() == 1) return RunOne(seeds[0], options) ? 0 : 1;
   if (seeds[1] < seeds[0]) {
