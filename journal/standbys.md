@@ -1,6 +1,8 @@
 # Eight standbys for each owner
 
-Area: control. Kind: decision. State: current.
+Area: control. Kind: decision. State: superseded.
+
+An owner now has [one standby](one-standby.md). Standbys are spread only among up to four write nodes, and until `tercet upgrade`.
 
 ## The problem
 

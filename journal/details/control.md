@@ -106,22 +106,23 @@ a second machine, another merge node stands in. Members and holders also lie in 
 
 | Event | Ownership and votes | Files |
 |---|---|---|
-| Node down | Its shards go to their standbys at once, and its votes move [within 2 s](#pace) | A merger's move after 1.5 s. So do a backup's, unless the shard can [wait for it](#waiting-for-a-backup) |
+| Node down | Its shards go to heirs at once, and its votes move [within 2 s](#pace) | A merger's move after 1.5 s. So do a backup's, unless the shard can [wait for it](#waiting-for-a-backup) |
 | Node stopped by SIGTERM | Move within 2 s | Stay for 30 s |
 | Over half the nodes down | Move where they can | Stay for 60 s |
 | Node restarted | A new epoch, with the same duties | Stay. If they had moved, its former shards come back first |
 | Disk full | Move, if others can take them | Move to nodes with room, those of the fullest node first |
 | Node stalled: it runs, but can't do its duties | Move at once, if others can take them | A merger's move at once, and a backup's as fast as others take them in |
 
-When an owner fails, its standbys must carry its load on top of their own. So its shards are spread over about eight, or over all the write nodes in other zones if there are fewer.
-With four or more to choose from, none is left with over a quarter of them, as far as the zones of the shards' backups allow. The standbys of a new cluster are dealt evenly over the other zones, which then share a lost one's load.
+With five or more write nodes, each owner has [one standby](../one-standby.md), and a second only for shards whose voting backup is in the zone of the first.
+A node that stands by for over one and a half owners passes one on, as far as zones allow. A failed owner's shards go to any nodes that are below their share, in its own zone first.
+Each takes a fifth of a share or one shard, and beyond that they take turns. With up to four write nodes, an owner's shards are spread over the others, which are also their heirs.
 
 Each node's share of a duty follows its **capacity** for it, from 0 to 1, against the others of its role.
 [sick-nodes.md](sick-nodes.md) says how that is judged.
 
 | Duty | Capacity | At 0 |
 |---|---|---|
-| Owning, and voting | How fast the node serves | Its shards go to their standbys within 2 s. It keeps a vote only where no other node could give a further zone or machine |
+| Owning, and voting | How fast the node serves | Its shards go to heirs within 2 s. It keeps a vote only where no other node could give a further zone or machine |
 | Answering reads as a backup | The same | Below a half, it is listed for clients only where no other backup is |
 | Merging, and holding files | How fast it works on files, times its room against eight even shares of the data if that is less | Its files move whether or not their shards have settled |
 
@@ -131,13 +132,13 @@ files only when all that follow it are whole. That backup gets shards again once
 
 Each role is levelled by moving shards from fuller nodes to emptier ones, in one duty at a time. The leader looks for moves
 ten times a second, or every 0.2 ms for each node if that is rarer. Up to 8 nodes of a role
-get exact shares. More get shares within 10%, so that shards change hands in batches; standbys get 25% at any size.
+get exact shares. More get shares within 10%, so that shards change hands in batches; standbys that are spread get 25%.
 Each move is the one that adds the fewest [peers](scaling.md). There, the last few shards of a batch also follow the rest, to shed peers, if that evens out the owners.
 An owner that was short of shards takes any that shed peers, up to its share, so a node that returns gets its own back. Files never move for the sake of peers, except back to a
 holder that returns.
 
-A standby changes for balance only while few shards are changing or copying their logs: under one in 128, or under four. A cluster that release 0.5.0 laid out has two standbys for each owner.
-After `tercet upgrade` the leader changes those of most shards at that pace, which takes half a minute or more. Status is not healthy until it has.
+A cluster that an earlier release laid out has two or eight standbys for each owner, and they inherit up to that fifth.
+After `tercet upgrade` the leader changes those of most shards, as moves for balance. Status is not healthy until it has.
 
 A backup has its shards in common with about eight others, where the cluster has that many. When it is lost, those all send its files at once, and about as many
 take them. [The journal](../spread.md) weighs that against a wider spread. A cluster that release 0.3.0 laid out has two such others, and gains more only as its backups change.
@@ -325,8 +326,8 @@ and zones. They then even out the shares within each role, by each node's speed 
 prefer the one that adds the fewest peers, so a node's connections don't grow with the cluster. When one owner stays
 busier than the rest, shards are weighed by their measured load.
 
-Ownership is cheap to move, and files are dear. So a dead node's shards go to their standbys at once. Each owner has
-about eight standbys, so that none of them gets much of its load. The old files of a dead backup or merge node are not
+Ownership is cheap to move, and files are dear. So a dead node's shards go at once to many heirs, which fetch the log,
+so that none of them gets much of its load. The old files of a dead backup or merge node are not
 copied for up to ten minutes, as long as two sound copies remain. A machine usually reboots in less time than its files
 take to copy. Meanwhile a substitute takes a merge node's new hand-offs, and gives its shards back when it returns.
 The substitute copies the old files sooner if garbage grows, a disk is short of room, or a purge or `verify` runs.

@@ -101,7 +101,7 @@ shards to 3. No second falls below 99% of the offered rate.
 
 | On | At most | Why |
 |---|---|---|
-| A write node's log | 6 times `debt_limit_bytes`, and a few segments | It is live for one limit of its own and, with standbys spread evenly, one of other owners'. The files are within [three times that](log.md#on-disk) |
+| A write node's log | 6 times `debt_limit_bytes`, and a few segments | It is live for one limit of its own and, with standbys spread evenly, one of other owners'. Where zones are uneven it can be two or more. The files are within [three times that](log.md#on-disk) |
 | A write node's tops | One `debt_limit_bytes`, and the output of running merges | They count as debt |
 | A merge node or backup | About 2.5 times its shards' live data, its [spares](deep.md#when-a-file-is-deleted), and the output of running merges | [Hand-offs stop](deep.md#holding-hand-offs-back) there, once the merge node has a shard's files |
 

@@ -213,6 +213,22 @@ INSTANTIATE_TEST_SUITE_P(Fleets, OneStandby,
                                          Shape{48, 256, 3}, Shape{96, 256, 3, 2}, Shape{100, 256, 0}),
                          testing::PrintToStringParamName());
 
+using FiveWriters = Fleet;
+
+// Four are left, which is few, but the lost one had a single standby.
+TEST_P(FiveWriters, NoHeirGainsOverAQuarterAndTheStandbysGatherAgain) {
+  Begin();
+  const NodeId lost = AnyWriter().id();
+  EXPECT_LE(FailOver({lost}), Quarter());
+  EXPECT_EQ(SettleAndCountOwners(), 0);
+  Set({lost}, Presence::kUp);
+  Settle();
+  ExpectGathered("back", 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Fleets, FiveWriters, testing::Values(Shape{5, 320, 0}, Shape{5, 320, 3}),
+                         testing::PrintToStringParamName());
+
 using FewWriters = Fleet;
 
 TEST_P(FewWriters, EveryHeirHasTheLog) {
