@@ -83,7 +83,7 @@ class Fleet : public Planning, public testing::WithParamInterface<Shape> {
 
   size_t Quarter() const { return std::max(shape.shards / shape.writers / 4, 1U); }
 
-  // An owner has a second standby only for shards whose voting backup the first would displace.
+  // An owner has a second standby only if the first would displace the voting backup of some shards.
   void ExpectGathered(const std::string& when, double most_owners = 1.5) {
     std::map<NodeId, double> loads;
     size_t batches = 0;
@@ -93,13 +93,13 @@ class Fleet : public Planning, public testing::WithParamInterface<Shape> {
       for (const auto& [standby, shards] : owner->standbys)
         loads[standby] += shards / static_cast<double>(owner->shards(Duty::kOwner).size());
       if (owner->standbys.size() != 2) continue;
-      const auto takes_the_rest = [&](const auto& entry) {
+      const auto in_the_way = [&](const auto& entry) {
         const Process& standby = fleet->Of(entry.first).process;
-        return std::ranges::all_of(owner->shards(Duty::kOwner), [&](ShardId shard) {
-          return fleet->placement(shard)->HasMember(standby) || DisplacesVoter(*fleet->placement(shard), standby);
-        });
+        return 2 * entry.second >= owner->shards(Duty::kOwner).size() &&
+               std::ranges::any_of(owner->shards(Duty::kOwner),
+                                   [&](ShardId shard) { return DisplacesVoter(*fleet->placement(shard), standby); });
       };
-      EXPECT_TRUE(std::ranges::any_of(owner->standbys, takes_the_rest)) << when;
+      EXPECT_TRUE(std::ranges::any_of(owner->standbys, in_the_way)) << when;
     }
     const double most = std::ranges::max(loads | std::views::values);
     EXPECT_LE(most, most_owners + kRoundingError) << when;
@@ -152,16 +152,36 @@ TEST_P(OneStandby, ANodeWithFewShardsGainsNoMoreThanOthersMay) {
   EXPECT_LE(FailOver({lost}), Quarter());
 }
 
-TEST_P(OneStandby, AnOwnerReplacesItsStandbyWithOneNode) {
+TEST_P(OneStandby, AnOwnerReplacesItsStandbyWithOneNodeAndKeepsItsVoters) {
   Begin();
   const Worker& owner = AnyWriter();
   ASSERT_FALSE(owner.standbys.empty());
   const size_t standbys = owner.standbys.size();
   const std::set<ShardId> owned = owner.shards(Duty::kOwner);
+  const std::vector<Placement> before = Placements();
   FailOver({owner.standbys.begin()->first});
   std::set<NodeId> next;
-  for (const ShardId shard : owned) next.insert(fleet->placement(shard)->members[1].node);
+  for (const ShardId shard : owned) {
+    next.insert(fleet->placement(shard)->members[1].node);
+    EXPECT_EQ(fleet->placement(shard)->members[2], before[shard].members[2]);
+  }
   EXPECT_LE(next.size(), standbys);
+}
+
+// Those have the log, so only the heir must copy it.
+TEST_P(OneStandby, HeirsComeFromTheOwnersZoneAndKeepTheOtherMembers) {
+  if (shape.zones == 0 || shape.writers < 48) return;  // A small zone has no room for all.
+  Begin();
+  const Worker& lost = AnyWriter();
+  const std::set<ShardId> owned = lost.shards(Duty::kOwner);
+  std::vector<Placement> before = Placements();
+  FailOver({lost.id()});
+  for (const ShardId shard : owned) {
+    const Placement& placement = *fleet->placement(shard);
+    EXPECT_NE(placement.owner().machine, lost.process.machine);
+    before[shard].members.front() = placement.owner();
+    EXPECT_EQ(placement.members, before[shard].members);
+  }
 }
 
 TEST_P(OneStandby, TheOtherZonesShareALostOneEvenly) {

@@ -357,6 +357,16 @@ class Staffing {
     return kept != old_.members.end() && Enlist(&Of(*kept));
   }
 
+  // An owner that loses its one standby must copy all its logs again at once. It would copy them twice if the new one
+  // took the zone of the voting backup, so that the vote passed to another.
+  bool ProlongsRepair(const Process& standby) const {
+    const auto lost = [this](const Process& member) { return !Of(member).alive(); };
+    const auto ousted = [&](const Process& member) {
+      return SameZone(member, standby) && next_.HasBackup(member) && Of(member).staying();
+    };
+    return model_.one_standby() && std::ranges::any_of(old_.members, lost) && std::ranges::any_of(old_.members, ousted);
+  }
+
   template <class Test>
   bool AddMember(Role role, Test test) {
     if (std::ssize(next_.members) == kFullLog) return false;
@@ -366,7 +376,8 @@ class Staffing {
       // A listed backup follows the log anyway, and another node should leave its zone free for it.
       const bool displaces = !next_.HasBackup(node.process) && DisplacesVoter(next_, node.process);
       const bool stranger = role == Role::kBackup && !next_.HasBackup(node.process);
-      return Penalty((stranger ? 2 : 0) + (displaces ? 1 : 0));
+      const bool moves_vote = role == Role::kWrite && ProlongsRepair(node.process);
+      return Penalty((stranger ? 4 : 0) + (displaces ? 2 : 0) + (moves_vote ? 1 : 0));
     }));
   }
 

@@ -99,15 +99,29 @@ class Gathering {
     }
     std::ranges::stable_sort(standbys, {},
                              [&](const Node* node) { return std::pair(-int64_t{size(node)}, node->pressure()); });
-    for (Node* to : standbys) {
-      for (const ShardId shard : std::set(owner.shards(Duty::kOwner))) {
-        for (Node* from : StandbysOf(shard)) {
-          const Move move{shard, Duty::kMember, from->worker, to->worker};
-          if (size(from) > size(to) || !round_.Allows(move) || !round_.Make(move)) continue;
-          from->load -= LoadOfAShard(owner);
-          to->load += LoadOfAShard(owner);
-        }
-      }
+    while (standbys.size() > 1) {
+      Node& smallest = *standbys.back();
+      standbys.pop_back();
+      Dissolve(owner, smallest, standbys);
+    }
+  }
+
+  // Gives each shard of a batch to the first of `takers` that it suits, or none: one that stayed would keep the peer.
+  void Dissolve(const Worker& owner, Node& from, const std::vector<Node*>& takers) {
+    std::vector<std::pair<ShardId, Transfer>> moves;
+    for (const ShardId shard : owner.shards(Duty::kOwner)) {
+      if (!Contains(StandbysOf(shard), &from)) continue;
+      const auto to = std::ranges::find_if(takers, [&](Node* taker) {
+        const Move move = Transfer{owner.id(), &from, taker}.MoveOf(shard);
+        return round_.Allows(move) && round_.Outcome(move);
+      });
+      if (to == takers.end()) return;
+      moves.push_back({shard, {owner.id(), &from, *to}});
+    }
+    for (const auto& [shard, transfer] : moves) {
+      round_.Make(transfer.MoveOf(shard));
+      from.load -= LoadOfAShard(owner);
+      transfer.to->load += LoadOfAShard(owner);
     }
   }
 
