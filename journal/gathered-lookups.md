@@ -50,6 +50,7 @@ and step of the search. A real merge node made 35 a second, and 184 in the surge
 | For each batch, the fewest holders that cover its shards | Not built. We had guessed five or more holders for each owner, but the layout gives it one or two merge nodes. The batches came from time, and not from place |
 | Gather until no write has arrived for 0.5 or 1 ms, and for 2 at most | 161 batches with rounds together, and 273 with them spread over 4 ms, where the fixed wait had 169. It also needs more timers |
 | One batch under way for each holder | Not built. A lookup could wait a whole round trip, and its pipeline a beat |
+| One timer for the hedges of all batches, since each woke the loop long after its answer | No gain showed beside the noise. Taken out once the loop skipped every cancelled timer |
 | Answer a late message from the table of recent versions | Not built. That has only bounds, by a few bits of a hash |
 
 ## `RANGE` is no longer worth another cut

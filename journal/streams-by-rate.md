@@ -56,6 +56,8 @@ who wait. In the simulator 64 callers fell from 4,800 writes a second to 4,000, 
 ## What it costs
 
 - Callers who wait are slowed for a sample at each try. Between the tries lie 2, 6, 22, 86 and then 257 samples.
+  From their sixth second to their eleventh, 24, 48 and 96 callers on each of two gateways made 3,720, 7,305 and 14,391 writes a
+  second, against 3,702, 7,626 and 15,455 before. Their p50 was within 0.2 ms. The new program also had the flush that waits for its round.
 - A stream runs without rounds for up to two samples at its start, and then for one in 65.
 - A load that swings by over a tenth between samples is often taken for callers who wait. It is then served as before.
 - Callers who wait are still slowed beside a real stream, or if they keep 256 writes under way.

@@ -108,10 +108,7 @@ ReadServer::ReadServer(Runtime& runtime, Peers& peers, RemoteReader& remote, Dur
       queries_(runtime, runtime.Fitted(kQueryBudget), Overloaded()),
       small_(runtime, runtime.Fitted(kSmallBudget), Overloaded()),
       large_(runtime, runtime.Fitted(kLargeBudget), Overloaded()),
-      cold_(runtime),
-      own_reads_(
-          runtime, std::min(kAskOthersAfter, timeout / 2),
-          [this](const std::shared_ptr<OwnRead>& read, Instant added) { OnSlow(read, runtime_.Now() - added); }) {
+      cold_(runtime) {
   peers.Serve<DeepQueries>(life_.Bind([this](const Process& from, DeepQueries message, Responder<DeepQueries> respond) {
     if (message.queries.size() > DeepQueries::kMaxQueries) {
       respond(Fail(Code::kInvalid, "too many queries in one message"));
@@ -330,16 +327,15 @@ void ReadServer::Read(DeepQuery query, AnswerCallback done) {
     read->error_of_others ? read->Finish(Fail(*read->error_of_others)) : AskOthers(read);
   });
   if (!read->reading) return;
-  const Duration reading = TimeToRead(read->query.query);
-  if (reading == Duration()) return own_reads_.Add(read);
-  const Duration wait = std::min(kAskOthersAfter + reading, timeout_ / 2);
-  runtime_.After(wait, life_.Bind([this, read, wait] { OnSlow(read, wait); }));
+  const Duration wait = std::min(kAskOthersAfter + TimeToRead(read->query.query), timeout_ / 2);
+  auto look = life_.Bind([this, weak = std::weak_ptr(read), wait] { OnSlow(weak.lock(), wait); });
+  runtime_.After(wait, BindTo(read, std::move(look)));
 }
 
 void ReadServer::OnSlow(const std::shared_ptr<OwnRead>& read, Duration waited) {
   if (!read->reading) return;
   AskOthers(read);
-  runtime_.After(timeout_ - std::min(waited, timeout_), life_.Bind([read] {
+  runtime_.After(timeout_ - waited, life_.Bind([read] {
     if (read->reading) read->Finish(Fail(Code::kOverloaded, "the disk is slow, and no other node has answered"));
   }));
 }

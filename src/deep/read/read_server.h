@@ -9,7 +9,6 @@
 #include "deep/read/cold_reads.h"
 #include "deep/read/key_batch.h"
 #include "deep/read/remote_reader.h"
-#include "deep/read/watchlist.h"
 #include "runtime/byte_budget.h"
 
 namespace tercet::deep {
@@ -70,7 +69,6 @@ class ReadServer {
   size_t long_ranges_ = 0;  // That have been tried in this turn of the loop.
   uint64_t answered_bytes_ = 0;
   ColdReads cold_;
-  Watchlist<OwnRead> own_reads_;  // The small ones.
   Lifetime life_;
 };
 

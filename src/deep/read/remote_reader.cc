@@ -60,13 +60,7 @@ Duration TimeToRead(const Query& query) {
 }
 
 RemoteReader::RemoteReader(Runtime& runtime, Peers& peers, const ClusterMap& map, Duration timeout)
-    : runtime_(runtime),
-      peers_(peers),
-      map_(map),
-      timeout_(timeout),
-      unanswered_(runtime, kSoonestHedge,
-                  [this](std::shared_ptr<Batch> batch, Instant sent_at) { HedgeIfDue(std::move(batch), sent_at); }),
-      flush_(runtime, [this] {
+    : runtime_(runtime), peers_(peers), map_(map), timeout_(timeout), flush_(runtime, [this] {
         for (auto& [node, batch] : std::exchange(unsent_, {})) Send(node, std::move(batch));
         for (const auto& [node, target] : targets_) {
           if (!target.unsent_keys.askers.empty()) SendKeys(node);
@@ -155,7 +149,7 @@ void RemoteReader::SendKeys(NodeId node) {
                 OnStates(node, std::exchange(*sent, {}), std::move(reply));
               }));
   target.unsent_asks.Clear();
-  Watch(node, {}, std::move(sent));
+  Watch(node, {}, sent);
 }
 
 RemoteReader::Attempt RemoteReader::AttemptOf(const Batch& batch, size_t ask) {
@@ -380,14 +374,13 @@ void RemoteReader::Send(NodeId node, Batch batch) {
   }));
   for (size_t i = 0; i < sent->attempts.size(); ++i) sent->attempts[i].read->query = std::move(message.queries[i]);
   const Duration reading = std::min(TimeToRead(sent->attempts.front().read->query.query), timeout_ / 2);
-  Watch(node, reading, std::move(sent));
+  Watch(node, reading, sent);
 }
 
-void RemoteReader::Watch(NodeId node, Duration reading, std::shared_ptr<Batch> batch) {
+void RemoteReader::Watch(NodeId node, Duration reading, const std::shared_ptr<Batch>& batch) {
   batch->node = node;
   if (runtime_.Chaos("deep.hedge_at_once")) return runtime_.After(0ms, life_.Bind([this, batch] { Hedge(*batch); }));
-  if (reading == Duration()) return unanswered_.Add(batch);
-  HedgeAfter(kHedgeAfter + reading, runtime_.Now() + reading, std::move(batch));
+  HedgeAfter(reading + kSoonestHedge, runtime_.Now() + reading, batch);
 }
 
 void RemoteReader::OnReply(NodeId node, const Batch& batch, Instant sent_at, Result<std::vector<DeepAnswer>> answers) {
@@ -430,11 +423,12 @@ void RemoteReader::OnReply(NodeId node, const Batch& batch, Instant sent_at, Res
   }
 }
 
-void RemoteReader::HedgeAfter(Duration wait, Instant sent_at, std::shared_ptr<Batch> batch) {
-  runtime_.After(wait, life_.Bind([this, sent_at, batch = std::move(batch)] { HedgeIfDue(batch, sent_at); }));
+void RemoteReader::HedgeAfter(Duration wait, Instant sent_at, const std::shared_ptr<Batch>& batch) {
+  auto look = life_.Bind([this, sent_at, weak = std::weak_ptr(batch)] { HedgeIfDue(weak.lock(), sent_at); });
+  runtime_.After(wait, BindTo(batch, std::move(look)));
 }
 
-void RemoteReader::HedgeIfDue(std::shared_ptr<Batch> batch, Instant sent_at) {
+void RemoteReader::HedgeIfDue(const std::shared_ptr<Batch>& batch, Instant sent_at) {
   if (batch->work == 0) return;
   const NodeId node = batch->node;
   const Instant now = runtime_.Now();
@@ -445,12 +439,12 @@ void RemoteReader::HedgeIfDue(std::shared_ptr<Batch> batch, Instant sent_at) {
   const bool passed = flat && target.answered_ask_at > sent_at;
   const Instant quiet_since = passed ? sent_at : std::max(sent_at, target.pace.answered_at());
   const Instant due = std::min(quiet_since + delay, sent_at + kHedgeBusyAfter);
-  if (due > now) return HedgeAfter(due - now, sent_at, std::move(batch));
+  if (due > now) return HedgeAfter(due - now, sent_at, batch);
   target.silent |= target.pace.answered_at() + delay <= now;
   // While no read may be repeated, a flat batch would only cost more as queries.
   if (flat && now < sent_at + kAskAgainAfter && !peers_.Suspected(node) && !repeats_.Allows(now)) {
     target.slow_until = now + kAvoidSlowFor;
-    return HedgeAfter(kRoundPause, sent_at, std::move(batch));
+    return HedgeAfter(kRoundPause, sent_at, batch);
   }
   Hedge(*batch);
 }

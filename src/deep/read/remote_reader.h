@@ -12,7 +12,6 @@
 #include "deep/common/messages.h"
 #include "deep/read/ask_limits.h"
 #include "deep/read/key_batch.h"
-#include "deep/read/watchlist.h"
 #include "peer/peers.h"
 #include "runtime/schedule.h"
 
@@ -114,9 +113,9 @@ class RemoteReader {
   static void Unflatten(Batch& batch);
   void OnStates(NodeId node, Batch batch, Result<DeepKeys::Reply> reply);
   void OnReply(NodeId node, const Batch& batch, Instant sent_at, Result<std::vector<DeepAnswer>> answers);
-  void Watch(NodeId node, Duration reading, std::shared_ptr<Batch> batch);
-  void HedgeAfter(Duration wait, Instant sent_at, std::shared_ptr<Batch> batch);
-  void HedgeIfDue(std::shared_ptr<Batch> batch, Instant sent_at);
+  void Watch(NodeId node, Duration reading, const std::shared_ptr<Batch>& batch);
+  void HedgeAfter(Duration wait, Instant sent_at, const std::shared_ptr<Batch>& batch);
+  void HedgeIfDue(const std::shared_ptr<Batch>& batch, Instant sent_at);
   void Hedge(Batch& batch);
   // So that a scan can go on with any of them. `server` has just answered a step from its tree at `position`.
   void HaveOthersKeepTree(const DeepQuery& step, NodeId server, LogIndex position);
@@ -137,7 +136,6 @@ class RemoteReader {
   bool round_scheduled_ = false;
   size_t pending_count_ = 0;
   uint64_t last_id_ = 0;
-  Watchlist<Batch> unanswered_;
   Deferred flush_;
   Lifetime life_;
 };
