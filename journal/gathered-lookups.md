@@ -63,3 +63,4 @@ p99 was 103 against 91. So we left the cut alone. With over 64 owners a scan tak
 
 `GatheredLookups` has a test for each part, and the first three were seen to fail without theirs. `GatheredRun` makes all
 writes and reads unhurried while owners are deposed and paused.
+So did 200 more seeds under all faults, of which 50 had one standby for each owner. None failed, and reads joined lookups 12,000 times.

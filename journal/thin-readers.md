@@ -57,6 +57,10 @@ full, so its latencies are rough.
 The last row shows no gain, since the readers had moved with the writers. It is for those that become patient later, and
 has only its unit test. In the middle row owners had turned from their merge nodes to backups for some keys.
 
+With all the other work on wide clusters, 24 owners chose the beat of 16 ms. At 1,500 and 5,000 writes a second, each sent 886
+and 988 packets, of which at most four were questions, echoes or replies to reads alone. A read took 23 to 25 ms, and 32 from a
+backup. Through the kill of an owner there was no error and no wrong answer, and a lone reader took 8.9 ms.
+
 ## Wrong guesses
 
 - **That one overlap in a connection's life would do.** It does after a stall, but a reader with six reads a second needs one of 170 ms.
@@ -67,7 +71,7 @@ has only its unit test. In the middle row owners had turned from their merge nod
 ## The price
 
 A real pool's callers do wait for each reply. Beside a far stream on their gateway, their reads take 10 to 13 ms longer at a
-beat of 8 ms, and about 16 at a beat of 16. A script with random pauses of under a second pays that too, if it connects with
+beat of 8 ms, and 14 to 20 at a beat of 16. A script with random pauses of under a second pays that too, if it connects with
 such a pool as the same program. A pool that grows one connection at a time is not seen, and costs as before.
 
 ## Other options
