@@ -2,6 +2,8 @@
 
 Area: speed. Kind: figures. State: current.
 
+Since these runs, [the collapse](doubts-in-a-stall.md) has been traced and fixed, and [the marks](cheaper-marks.md) cost less.
+
 The medians are 120,901 writes for each core-second before the fixes and 122,539 after them, a ratio of 1.01. **The machine
 was too noisy for that to show that the fixes are free.** The hypervisor withheld 10 to 1,051 core-seconds in a run, and
 0.6.0's own runs differ by 18%. In the quietest run of each, 0.7.0 made 4% fewer. **One run of 0.7.0 collapsed,** and we

@@ -82,7 +82,7 @@ write, in ns, and its peak of memory after both kinds.
 
 The medians rose by 18 and 20%. A profile gives about 9% of the time to hashing and keeping marks, and 4% to the parsing
 of `SET`'s options, which another fix brought. A deque in place of the ring of unanswered marks gained nothing: 567 to
-674 ns, and 662 to 780.
+674 ns, and 662 to 780. Most of this cost [has been won back](cheaper-marks.md) since.
 
 The drain's parser, the chain of origins, the two generations of keys and the tables of keys are gone. But the code did
 not shrink: marks, the exact hand-over and the probes took about 700 lines more than went.

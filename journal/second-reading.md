@@ -61,4 +61,13 @@ The hang-up, the nameless reset and the chain have been mended since.
 | `ReloadsDoNotMakeAWriteYounger` names Lettuce, and the rollback's test kills only after a write shows. | As strict. |
 | `ANilWaitsForACountAndForALongPipeline` has its short pipeline arrive in one piece. | The same assertions. The simulator had cut it between two commands, which makes it two pipelines. Our first guess, that a count hid the outage, was wrong, and its fix was dropped. |
 | `test_a_stop_answers_every_write_that_it_applied` excuses a pipeline that is cut after the gateway's two seconds, if none of it was applied. | **Weaker.** On an overloaded machine the gateway saw no pause between 77 pipelines. The test does not check that there was none. |
-| `GatewayLostCalls` accepts a write behind any refusal that its job has read. | **Weaker, and not yet mended.** It should demand that the refusal was read before the write was sent. |
+| `GatewayLostCalls` accepts a write behind any refusal that its job has read. | **Weaker.** It should demand that the refusal was read before the write was sent. |
+
+These have been made strict again since. The model that did it also wrote the changes, so they await a second reading.
+
+| Check | Now |
+|---|---|
+| `test_a_stop_answers_every_write_that_it_applied` | It has no excuse. The gateway had polled for a moment at which the client had read all and sent nothing new, and a prompt client leaves none. It now notes the pause in sending, and asks what has been read when the next call arrives. The pause that it wants shrinks from 10 ms as its time runs out. On a busy machine the old program failed 22 of 48 runs, and the new one none. |
+| `GatewayLostCalls` | The refusal must have been read before the write was sent. The product passed as it was, on five shifts of the seed. |
+| The checker's excuses for a fenced write | Only an equal write, a part of a lost transaction, or a check-and-set of the same key. Its tests had fenced another value of the key, and now hold that to be wrong. We first forgot the parts, which one seed showed. It also knows [QR5](bugs/QR5-a-second-loss-forgets-the-first.md)'s rule. |
+| `test_backlogs.py` | It waits for 10 s, and not 60. The product was not changed: its longest wait was 2.2 s, and 3.2 s with twelve busy loops on its four cores. That goes into 4 million refusals of 9-byte commands, in two passes over what the sockets can hold. |

@@ -1,4 +1,4 @@
-# KB5 and others: Open bugs that were found in the records
+# KB8 and others: Open bugs that were found in the records
 
 Area: testing. Kind: bug. State: open.
 
@@ -6,7 +6,6 @@ Area: testing. Kind: bug. State: open.
 
 | Id | How it shows | Cause | A fix | Test in `tests/known` |
 |---|---|---|---|---|
-| KB5 | With `direct_clients`, a cluster library that sends no name [repeats or reorders writes](../libraries-use-gateways.md). | Nodes refuse only libraries that name themselves. | Serve only direct clients that opt in. | `test_stock_clients.py` |
 | KB8 | Expiries that were set under fast clocks [end late](V13-keys-expired-late-after-fast-clocks.md). | The deadline is absolute, and nothing knew better. | None is known. | None |
 | KB12 | One stalling owner [pauses all pipelines](../tails-measured.md) for 2 to 6 s. | A pipeline waits for its slowest owner, which [keeps its shards](../weak-machines.md). | Move them as in a failover. | None |
 | KB13 | A nearly full disk [halves the writes](../fixes-of-0.6.0.md) that are taken. | The flag that names it in status also slows writes. | A flag for status alone. | None |

@@ -17,7 +17,8 @@ Each page says what was tried, or that nothing was. The [README](../../docs/know
 | R75 | [Random seeds missed some planted faults](R75-faults-that-only-scripts-catch.md) |
 | K37 | [A restore can't go on once its second has expired](K37-a-restore-outlasted-its-second.md) |
 | V10 | [A frozen node is found late](V9-V10-the-price-of-calm-under-overload.md) |
-| KB5 and others | [Open bugs that were found in the records](KB-open-bugs-from-the-records.md) |
+| KB5 | [Nameless cluster libraries reach nodes](KB5-nameless-libraries-reach-nodes.md) |
+| KB8 and others | [Open bugs that were found in the records](KB-open-bugs-from-the-records.md) |
 | XC1, REC1 | [Quick hand-offs outran a backup](XC1-quick-hand-offs-outran-a-backup.md) |
 | TREE6 | [One crash makes a full cluster unreadable](TREE6-one-crash-makes-a-full-cluster-unreadable.md) |
 | TREE7 | [Full holders wait for each other](TREE7-full-holders-wait-for-each-other.md) |
@@ -55,8 +56,6 @@ Each page says what was tried, or that nothing was. The [README](../../docs/know
 | ARC8 | [Bases crowd the log off the link](ARC8-bases-crowd-the-log-off-the-link.md) |
 | TOOL3 | [A busy stream starves a filtered one](TOOL3-a-busy-stream-starves-a-filtered-one.md) |
 | TOOL6 | [The feed shows gaps where the archive has no hole](TOOL6-the-feed-shows-gaps-where-the-archive-has-no-hole.md) |
-| QR5 | [A second loss forgets the first](QR5-a-second-loss-forgets-the-first.md) |
-| STV1 | [A starved cluster serves less than with 0.6.0](STV1-a-starved-cluster-serves-less-than-before.md) |
 
 ## Fixed in part
 
@@ -737,6 +736,9 @@ Many of these pages end with a narrower case that is left.
 | QR1 | [A busy ioredis program counted twice](QR1-a-busy-ioredis-program-counted-twice.md) |
 | QR2 | [A first write waited for an idle connection](QR2-a-first-write-waited-for-an-idle-connection.md) |
 | QR4 | [Late refusals renewed the quarantine](QR4-late-refusals-renewed-the-quarantine.md) |
+| QR5 | [A second loss forgets the first](QR5-a-second-loss-forgets-the-first.md) |
+| RL7 | [A connection that was being handed over was in no list](RL7-a-connection-in-transit-was-in-no-list.md) |
+| STV1 | [A starved cluster serves less than with 0.6.0](STV1-a-starved-cluster-serves-less-than-before.md) |
 | REC4 | [Two reloads, or a revocation, widened a quarantine to all users](REC4-reloads-widened-a-quarantine-to-all-users.md) |
 | SB1 | [A standby shows a large second before its time](SB1-a-standby-shows-a-large-second-before-its-time.md) |
 | SN1 | [A confirmation of the time was never saved](SN1-a-confirmation-was-never-saved.md) |
