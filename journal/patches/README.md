@@ -57,6 +57,7 @@ Begin a new patch with a line such as `Base: 016d6a7b. Result: No gain.`, and na
 | [spaced-sends](spaced-sends.patch) | 96433e8 | Saved sends, and no latency. | [What grew with the cluster](../scaling.md) |
 | [staged-index](staged-index.patch) | 6b1fd5ff | Took more CPU. | [What the top costs on the rollout mix](../top-cost.md) |
 | [stalls-hide-no-longer-one](stalls-hide-no-longer-one.patch) | e43c8d03 | No test fails without it. | [KB7. A stutter hid a longer stall](../bugs/KB7-a-stutter-hid-a-longer-stall.md); [Tests that fail now and then](../tests-that-fail-now-and-then.md) |
+| [standbys-in-pairs](standbys-in-pairs.patch) | 3b4bae04 | No gain over rings. It lays out only three equal zones. | [One standby for each owner, and heirs that are any nodes](../one-standby.md) |
 | [texts-past-the-caches](texts-past-the-caches.patch) | ed894e9a | No gain. | [A gateway takes a pipeline in runs](../gateway-runs.md) |
 | [third-write-node](third-write-node.patch) | c670876 | Needs three write nodes, and sends each record once more. | [The log's third member](../third-member.md) |
 | [two-flushes-in-flight](two-flushes-in-flight.patch) | 4ec383a4 | No gain. | [What the steps of the new write path gained, on an idle machine](../speed-step-by-step.md); [What is left in the cost and the tail of a write](../write-costs.md) |
