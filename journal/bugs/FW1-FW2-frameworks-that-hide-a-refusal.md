@@ -28,7 +28,7 @@ these.
 same in the place of each: `INCRBY`, or an unlisted form of it that leaves an absent key alone. Both take the right
 `+incrby`. Eight threads now count 800 of 800. `MULTI`, `INCRBY` and `EXEC XX` would have needed no new form, but their
 reply must be unwrapped, and they can't stand inside a client's own transaction. A node of 0.6.0 does not know the form,
-so until it is upgraded the library falls back as before. It also does after any other error, as it does with Redis.
+so until it is upgraded the library falls back as before. It also did after a fault, which is [FW3](FW3-a-fault-made-django-redis-count-by-itself.md).
 
 **FW2 has no fix in the server.** No reply is loud, so the batch would have to run. Its bytes are those of any `MULTI`
 across slots from node-redis, whose sender is promised all or nothing. Running the parts apart breaks that promise in

@@ -770,3 +770,4 @@ Many of these pages end with a narrower case that is left.
 | OT1 | [A rollback brings back a key that a client has since expired](OT1-a-rollback-revives-a-key-that-was-expired.md) |
 | V13 | [Clocks that no daemon had synced expired keys early](V13-unsynced-clocks-were-believed.md) |
 | LD3 | [A disk with no byte free left the marks and the saved time stale](LD3-a-full-disk-left-the-marks-stale.md) |
+| FW3 | [A fault made django-redis count by itself](FW3-a-fault-made-django-redis-count-by-itself.md) |

@@ -198,6 +198,7 @@ bool Dispatcher::Dispatch(Args args, std::string_view text, const Bytes& input) 
     }
     const Command* command = resp::FindCommand(args[0]);
     if (const auto words = command == nullptr ? resp::CommandOfScript(args) : std::nullopt) {
+      requests_.ExpectScript();
       const Bytes encoded(link::CommandText(*words));
       return Dispatch(*words, encoded.view(), encoded);
     }
@@ -217,6 +218,7 @@ bool Dispatcher::Dispatch(Args args, std::string_view text, const Bytes& input) 
 
 void Dispatcher::Pass(Args args, std::string_view text, bool dropped) {
   const bool was_open = in_transaction();
+  if (!dropped && resp::CommandOfScript(args)) requests_.ExpectScript();
   verdict_ = QuarantineCheck::Verdict::kRun;
   FollowTransaction(resp::FindCommand(args[0]), args, text, requests_.taken() - (dropped ? 1 : 0));
   Skip(args);

@@ -493,6 +493,9 @@ void RequestQueue::Deliver(Stream* output) {
     if (head_ != before) continue;
     PendingRequest& pending = At(head_);
     const bool for_client = output != nullptr && !pending.question;
+    const auto form = for_client ? script_errors_.FormOf(head_, pending.text.view()) : ScriptErrors::Form::kAsItIs;
+    must_hang_up_ = form == ScriptErrors::Form::kHangUp;
+    if (must_hang_up_) return;
     const bool nil = IsNil(pending.text.view());
     const bool waits = nil ? !(streams_ && nils_.Include(pending.nil)) : pending.text.view().starts_with('-');
     if (for_client && head_ >= whole_from_ && waits) outlet_.Keep(given());
@@ -507,6 +510,9 @@ void RequestQueue::Deliver(Stream* output) {
     if (question) {
       ++questions_answered_;
       question->done(reply.empty() ? Bytes::Copy(kOkReply) : std::move(reply));
+    } else if (form == ScriptErrors::Form::kLoading) {
+      outlet_.Write(*output, "-LOADING ");
+      outlet_.Write(*output, reply.view().substr(1));
     } else if (reply.view().starts_with('-')) {
       WriteError(outlet_, *output, reply.view());
     } else if (reply.size() < resp::kSmallBytes) {

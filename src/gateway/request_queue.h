@@ -14,6 +14,7 @@
 #include "gateway/reply_room.h"
 #include "gateway/request_texts.h"
 #include "gateway/router.h"
+#include "gateway/script_errors.h"
 #include "gateway/slot_map.h"
 #include "resp/protocol/command_ring.h"
 
@@ -99,6 +100,10 @@ class RequestQueue {
     nils_.OnTaken(tail_ - 1, head_);
     At(tail_ - 1).nil = kind;
   }
+  // The next order or reply is that of a known script.
+  void ExpectScript() { script_errors_.OnScript(tail_, head_); }
+  // The connection must end in the place of the next reply.
+  bool must_hang_up() const { return must_hang_up_; }
   // The client may have given up, and be about to send its commands again. So those that wait are soon withheld.
   void Hurry() { hurried_ = true; }
   // The client has killed itself, so its orders came before that, and still run.
@@ -265,6 +270,7 @@ class RequestQueue {
   uint64_t prefetched_ = 0;
   uint64_t whole_from_ = kNone;
   EarlierNils nils_;
+  ScriptErrors script_errors_;
   uint64_t questions_answered_ = 0;
   Outlet outlet_{context_.reply_bytes};
   SlotMap<Lane> lanes_;
@@ -293,6 +299,7 @@ class RequestQueue {
   bool hurried_ = false;
   bool spared_ = false;
   bool abandoned_ = false;
+  bool must_hang_up_ = false;
 
   size_t request_bytes_ = 0;
 };

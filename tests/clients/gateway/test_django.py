@@ -6,7 +6,8 @@ import pytest
 import redis
 
 from clients.running import DEBIANS_PYTHON
-from support.cluster import Cluster
+from ops.gateways import by_hand
+from support.cluster import Cluster, wait_until
 from support.needs import need
 
 PROGRAM = """
@@ -26,6 +27,20 @@ try:
 except ValueError:
     assert not cache.has_key("page")
 """
+# It prints what each call of the counter gives, once for each line of input.
+COUNTS_ON_DEMAND = """
+import sys
+from django.conf import settings
+settings.configure(CACHES={"default": {"BACKEND": "django_redis.cache.RedisCache", "LOCATION": sys.argv[1]}})
+from django.core.cache import cache
+from redis.exceptions import ConnectionError
+cache.set("visits", 0)
+for line in sys.stdin:
+    try:
+        print(cache.incr("visits"), flush=True)
+    except ConnectionError as error:
+        print(error, flush=True)
+"""
 ADDS = "return redis.call('INCRBY', KEYS[1], ARGV[1])"
 ADDS_IF_LIVE = f"local exists = redis.call('EXISTS', KEYS[1])\nif (exists == 1) then {ADDS} else return false end"
 
@@ -39,9 +54,37 @@ def cluster(tmp_path_factory):
         yield started
 
 
-def test_its_counter_counts_every_call(cluster):
+def command_of(program, host, port):
     need(subprocess.run([DEBIANS_PYTHON, "-c", "import django_redis"]).returncode == 0, "python3-django-redis")
-    subprocess.run([DEBIANS_PYTHON, "-c", PROGRAM, f"redis://{cluster.host}:{cluster.port}/0"], check=True)
+    return [DEBIANS_PYTHON, "-c", program, f"redis://{host}:{port}/0"]
+
+
+def test_its_counter_counts_every_call(cluster):
+    subprocess.run(command_of(PROGRAM, cluster.host, cluster.port), check=True)
+
+
+def test_its_counter_raises_in_an_outage_and_in_a_quarantine(cluster):
+    """An error that the library hides would show as a count, or as a ResponseError of its GET or SET."""
+    def count():
+        print(file=program.stdin, flush=True)
+        return program.stdout.readline().strip()
+
+    owners = [node["name"] for node in cluster.nodes("write")]
+    with by_hand(cluster) as gateway:
+        assert gateway.start("--deadline=2s")[0] == 0
+        with subprocess.Popen(command_of(COUNTS_ON_DEMAND, *gateway.address), stdin=subprocess.PIPE,
+                              stdout=subprocess.PIPE, text=True) as program:
+            assert count() == "1"
+            try:
+                for name in owners:
+                    cluster.pause(name)
+                assert "Connection closed by server" in count()
+            finally:
+                for name in owners:
+                    cluster.resume(name)
+            assert count().startswith("UNCERTAIN")
+            total = wait_until(lambda: (reply := count()).isdigit() and reply, what="the quarantine to end")
+            assert total in ("2", "3")
 
 
 @pytest.mark.parametrize("script", [ADDS, ADDS_IF_LIVE])
