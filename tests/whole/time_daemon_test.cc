@@ -34,6 +34,15 @@ class TimeDaemon : public Expiry {
     for (const std::string& node : cluster.Nodes()) Start(node);
     world.RunFor(20s);
   }
+  // That one's node stops too.
+  void CutPowerOfAllButOne(Duration length) {
+    for (const std::string& node : cluster.Nodes()) {
+      node == "merge-1" ? cluster.host(node).Kill() : cluster.host(node).CutPower();
+    }
+    world.RunFor(length);
+    for (const std::string& node : cluster.Nodes()) Start(node);
+    world.RunFor(20s);
+  }
   void ExpectNoTime() {
     EXPECT_EQ(Read("plain"), Values{"v"});
     for (const char* line : {"GET brief", "GET k", "SET new v EX 60"})
@@ -98,10 +107,7 @@ TEST_F(TimeDaemon, AnOperatorMayVouchInThePlaceOfOneThatIsGone) {
   world.RunFor(3s);
   ExpectTheRightTime();
   // The daemon is awaited no longer.
-  for (const std::string& node : cluster.Nodes()) cluster.host(node).Kill();
-  world.RunFor(2min);
-  for (const std::string& node : cluster.Nodes()) Start(node);
-  world.RunFor(20s);
+  CutPowerOfAllButOne(2min);
   ExpectTheRightTime();
 }
 
@@ -155,12 +161,7 @@ TEST_F(NoTimeDaemon, ClocksThatStartMinutesAheadExpireNoKeyEarly) {
 }
 
 TEST_F(NoTimeDaemon, AStopNeedsNoOperatorIfOneMachineHasNotRebooted) {
-  for (const std::string& node : cluster.Nodes()) {
-    node == "merge-1" ? cluster.host(node).Kill() : cluster.host(node).CutPower();
-  }
-  world.RunFor(10min);
-  for (const std::string& node : cluster.Nodes()) Start(node);
-  world.RunFor(20s);
+  CutPowerOfAllButOne(10min);
   ExpectTheRightTime();
 }
 
