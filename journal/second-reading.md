@@ -71,3 +71,14 @@ These have been made strict again since. The model that did it also wrote the ch
 | `GatewayLostCalls` | The refusal must have been read before the write was sent. The product passed as it was, on five shifts of the seed. |
 | The checker's excuses for a fenced write | Only an equal write, a part of a lost transaction, or a check-and-set of the same key. Its tests had fenced another value of the key, and now hold that to be wrong. We first forgot the parts, which one seed showed. It also knows [QR5](bugs/QR5-a-second-loss-forgets-the-first.md)'s rule. |
 | `test_backlogs.py` | It waits for 10 s, and not 60. The product was not changed: its longest wait was 2.2 s, and 3.2 s with twelve busy loops on its four cores. That goes into 4 million refusals of 9-byte commands, in two passes over what the sockets can hold. |
+
+## Edits for KB2, OT1 and V13
+
+A model that had written none of these changes read them.
+
+| Edit | Verdict |
+|---|---|
+| `NoTimeDaemon.AShortStopNeedsNoOperator` was replaced by three tests. | As strict under the new rule, since its outcome was the bug. No test has the first start of a folder that 0.6.0 wrote, which we tried on real processes. |
+| The second stop of `AnOperatorMayVouch*` was of the processes alone. | Slightly weaker, and now mended. A kill keeps unsynced writes, so it no longer showed that the end of the wait is durable. All machines but one lose power again. |
+| The rollback's two "prolonged" keys have a deadline of their own. | As strict. They still must come back, now with an exact deadline. The old case, a key with none, is "shortened" and the sliding key of the new test. |
+| Five tests of imports remove a checkpoint before they repeat. | As strict. The two sweeps assert that no failure is only a refusal for a checkpoint. The other three still match their own errors, and their repeats must succeed. |

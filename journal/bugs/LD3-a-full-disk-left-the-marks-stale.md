@@ -22,3 +22,5 @@ The marks outgrow a sector, so they get `node/marks-spare`, whose room is taken 
 **Limit.** A file system that copies on write may refuse a write in place. The last saved marks then stay.
 
 **Tests.** `FailingDisk.ANodeWithNoByteFreeStillSavesTheTime`, `SpareFile.*`, `FullKeeperOfManyShards.*`, and `FullKeeper.ExposesOldImagesAfterItsOwnRestart`, which read the old value before the fix.
+
+**Tried by another model,** on a real node of 1,024 shards whose disk was kept full. It wrote 14 KB of marks to its spare, and came back from a kill. It was relieved of its shards, so marks that grow have run only in the simulator.

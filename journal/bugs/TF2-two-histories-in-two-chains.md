@@ -45,3 +45,5 @@ No second from where they parted is then offered. The backup that sweeps the arc
 **Limits.** The lineage reaches back to the last hand-off before the epoch in which the backup began to ship the shard. To be missed now, the original must also have handed off, changed its epoch and changed or restarted its backup in every shard, with no backup reading the copy's chains meanwhile. The feed still serves a copy's changes until the fork shows, since until then the copy is a cluster that has moved.
 
 **Tests.** `ShortLivedCopy.*` and `FindFork.GoesByTheLineageWhereThatReaches`.
+
+**The second fix was tried by another model,** on real processes. No sound archive was refused: thirteen runs of one, begun while pairs of nodes were killed or paused, and archives that went from 0.5.0 and 0.6.0 to this release, partly back, and on to version 6. Before `tercet upgrade`, both old programs read the new chains. The short-lived copy itself has run only in the simulator.

@@ -66,3 +66,8 @@ five minutes. Otherwise an upgrade by a full stop would ask for an operator.
 **Tests.** `NoTimeDaemon.ClocksThatStartMinutesAhead*`, `AStepDuringAStopWithNoReboot*` and
 `AStopNeedsNoOperatorIfOneMachineHasNotRebooted`. They replace `AShortStopNeedsNoOperator`, which pinned the old rule.
 For the same reason, the second stop of `AnOperatorMayVouch*` is now one of the processes alone.
+
+**Tried by another model,** on real processes, with a time namespace for each boot. No operator was needed after a
+restart of the processes, a reboot with a daemon, or a reboot from 0.6.0 into this release. A reboot with no daemon
+refused every `SET ... EX` until `confirm-time`, even after 4 s, and clocks four minutes ahead ended no key. A cluster
+that goes back to 0.6.0, reboots and comes forward by a full stop has a stale file, and needs that once.
