@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <utility>
 
 #include "runtime/runtime.h"
@@ -36,12 +37,18 @@ inline Duration RoundToBeat(Runtime& runtime, Duration delay, Duration period) {
   return std::max((since + delay + period / 2) / period * period, period) - since;
 }
 
-// The time until a chore is next due. It is rounded to the slow tick, if `interval` is a multiple of half of that.
-inline Duration UntilChore(Runtime& runtime, Duration interval) {
+// The slow tick or half of it, if a chore's `interval` is a multiple of that.
+constexpr std::optional<Duration> BeatOfChore(Duration interval) {
   for (const Duration period : {kSlowTick, kSlowTick / 2}) {
-    if (interval >= period && interval % period == Duration()) return RoundToBeat(runtime, interval, period);
+    if (interval >= period && interval % period == Duration()) return period;
   }
-  return interval;
+  return std::nullopt;
+}
+
+// The time until a chore is next due.
+inline Duration UntilChore(Runtime& runtime, Duration interval) {
+  const std::optional<Duration> beat = BeatOfChore(interval);
+  return beat ? RoundToBeat(runtime, interval, *beat) : interval;
 }
 
 // Runs a task at a fixed interval, as UntilChore rounds it, until it is destroyed. The task may destroy it.
@@ -49,13 +56,15 @@ class Ticker {
  public:
   Ticker(Runtime& runtime, Duration interval, Task task)
       : runtime_(runtime), interval_(interval), task_(std::move(task)) {
-    Arm();
+    // The first run is never put off, since a new leader's work may wait for it.
+    const std::optional<Duration> beat = BeatOfChore(interval);
+    Arm(beat ? interval - SinceBeat(runtime, *beat) : interval);
   }
 
  private:
-  void Arm() {
-    runtime_.After(UntilChore(runtime_, interval_), life_.Bind([this] {
-      Arm();
+  void Arm(Duration delay) {
+    runtime_.After(delay, life_.Bind([this] {
+      Arm(UntilChore(runtime_, interval_));
       task_();
     }));
   }

@@ -25,6 +25,17 @@ TEST(Chores, ShareTheirWakeUpsAndKeepTheirRates) {
   for (const auto& [interval, count] : runs) EXPECT_NEAR(count, 10s / interval, 1) << interval / 1ms;
 }
 
+TEST(Chores, FirstRunWithinTheirInterval) {
+  sim::World world{1};
+  Runtime& runtime = world.AddHost("a").Boot();
+  for (int i = 0; i < 20; ++i, world.RunFor(7ms)) {
+    bool ran = false;
+    const Ticker ticker(runtime, kSlowTick, [&] { ran = true; });
+    world.RunFor(kSlowTick);
+    EXPECT_TRUE(ran);
+  }
+}
+
 TEST(Chores, DoNotMakeUpForAPause) {
   sim::World world{1};
   sim::Host& host = world.AddHost("a");
