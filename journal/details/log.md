@@ -279,7 +279,7 @@ stops [vouching](#when-an-epoch-is-fenced) for its past. A disk writes each sect
 | A bad last chunk of version 1 | Torn if a sector of it is blank or missing, and otherwise damage |
 
 A chunk that the disk has blanked would pass for a torn one, so each sync leaves a second trace. The log's thread writes this **end mark** into the kernel's cache, which outlasts a crash of the process.
-Another thread syncs it once the log has been quiet for 32 ms. While writes go on, each chunk is the trace of the one before it, and `node/segments` is rewritten each second.
+Another thread syncs it once the log has been quiet for 32 ms, or for two slow ticks after a sync at the tick. While writes go on, each chunk is the trace of the one before it, and `node/segments` is rewritten each second.
 So a blanked write passes for a torn one only if it was among the very last before a power cut. An end mark whose write or sync fails is reported, and replaced by a new file.
 
 On a full disk the new list borrows its room from the reserve. With no reserve, a list that lies within one sector is written in place.
