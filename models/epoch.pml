@@ -22,10 +22,13 @@
  * is unbroken, which it no longer is once etcd has forgotten. The first epoch may instead have two members and a witness
  * on a third machine. A witness that can't vouch counts as none.
  *
+ * An heir need not have been a member. With FIRST=STRANGERS there is a fifth node, so that an heir can also bring a
+ * standby of its own: then two nodes that had none of the log may open the epoch by themselves.
+ *
  * A record is named by the epoch that made it and its index. Each -DNO_... flag takes one rule out, and must produce
  * a counterexample; `models/check` runs them all. -DFIRST and -DFAULTS select a part of the search.
  *
- * PARTS: FIRST={2,WITNESSED,3},FAULTS={RESTART,WIPE,IMAGE,TWO_DISKS,FORGET,TWO_IMAGES,STOP}
+ * PARTS: FIRST={2,WITNESSED,3,STRANGERS},FAULTS={RESTART,WIPE,IMAGE,TWO_DISKS,FORGET,TWO_IMAGES,STOP}
  */
 
 #define RESTART 1
@@ -37,6 +40,7 @@
 #define STOP 64
 
 #define WITNESSED 1  /* two members and a witness */
+#define STRANGERS 4  /* three members, and two nodes besides */
 
 #if defined(NO_UNBROKEN_RECORD) || defined(NO_BOTH_FOR_GUESS)  /* these would otherwise be found only late */
 #define FIRST 2
@@ -52,21 +56,32 @@
 #define FIRST WITNESSED
 #define FAULTS FORGET
 #endif
+#ifdef NO_TAIL_FOR_STRANGERS
+#define NO_TAIL_COPY
+#define FIRST STRANGERS
+#define FAULTS 0
+#endif
 #ifndef FIRST
-#define FIRST 0  /* how many members epoch 1 has, or WITNESSED; 0 is any */
+#define FIRST 0  /* how many members epoch 1 has, or one of the above; 0 is any but STRANGERS */
 #endif
 #ifndef FAULTS
 #define FAULTS 127
 #endif
 #define MAY_STRIKE(fault) (!faulted && (FAULTS & (fault)) != 0)
 
+#if FIRST == STRANGERS
+#define NODES 5
+#define FIFTH(text) text
+#else
 #define NODES 4
+#define FIFTH(text)
+#endif
 #define EPOCHS 4   /* 0 is unused */
 #define INDEXES 9  /* 0 is unused */
 
 #define BIT(n) (1 << (n))
 #define IN(set, n) (((set) >> (n)) & 1)
-#define COUNT(set) (IN(set, 0) + IN(set, 1) + IN(set, 2) + IN(set, 3))
+#define COUNT(set) (IN(set, 0) + IN(set, 1) + IN(set, 2) + IN(set, 3) FIFTH(+ IN(set, 4)))
 
 mtype = { unproposed, sealing, opened, serving };
 
@@ -111,8 +126,9 @@ byte latestShown;
 hidden byte i, end;
 
 #define HAS(n, e, at) IN(node[n].synced[epoch[e].maker[at]], at)
-#define COPIES(e, at) (HAS(0, e, at) + HAS(1, e, at) + HAS(2, e, at) + HAS(3, e, at))
-#define ACKS(e, at) ((epoch[e].acked[0] >= (at)) + (epoch[e].acked[1] >= (at)) + (epoch[e].acked[2] >= (at)) + (epoch[e].acked[3] >= (at)))
+#define COPIES(e, at) (HAS(0, e, at) + HAS(1, e, at) + HAS(2, e, at) + HAS(3, e, at) FIFTH(+ HAS(4, e, at)))
+#define ACKED(n, e, at) (epoch[e].acked[n] >= (at))
+#define ACKS(e, at) (ACKED(0, e, at) + ACKED(1, e, at) + ACKED(2, e, at) + ACKED(3, e, at) FIFTH(+ ACKED(4, e, at)))
 
 #ifdef NO_SEAL
 #define TAKES_PART(n, e) IN(epoch[e].original & epoch[e].members, n)
@@ -387,12 +403,12 @@ inline read(e, n) {
 inline reboot(n) {
   faulted = true;
   node[n].promised = 0;
-  for (i : 1 .. 3) { epoch[i].original = epoch[i].original & ~BIT(n) & 15 }
+  for (i : 1 .. 3) { epoch[i].original = epoch[i].original & ~BIT(n) & 31 }
 }
 
 inline restart(n) { atomic { MAY_STRIKE(RESTART) -> reboot(n) } }
 
-inline stopVouching(n) { for (i : 1 .. 3) { epoch[i].vouchers = epoch[i].vouchers & ~BIT(n) & 15 } }
+inline stopVouching(n) { for (i : 1 .. 3) { epoch[i].vouchers = epoch[i].vouchers & ~BIT(n) & 31 } }
 
 inline emptyDisk(n) {
   reboot(n);
@@ -456,14 +472,14 @@ inline forget() {
   }
 }
 
-#define FOR_NODES(step) :: step(0) :: step(1) :: step(2) :: step(3)
-#define FOR_MEMBERS(step, e) :: step(e, 0) :: step(e, 1) :: step(e, 2) :: step(e, 3)
-#define SEALS(e, old) :: seal(e, old, 0) :: seal(e, old, 1) :: seal(e, old, 2) :: seal(e, old, 3)
+#define FOR_NODES(step) :: step(0) :: step(1) :: step(2) :: step(3) FIFTH(:: step(4))
+#define FOR_MEMBERS(step, e) :: step(e, 0) :: step(e, 1) :: step(e, 2) :: step(e, 3) FIFTH(:: step(e, 4))
+#define SEALS(e, old) :: seal(e, old, 0) :: seal(e, old, 1) :: seal(e, old, 2) :: seal(e, old, 3) FIFTH(:: seal(e, old, 4))
 
 init {
   atomic {
     if
-    :: FIRST == 0 || FIRST == 3 -> epoch[1].members = 7; epoch[1].parties = 7  /* nodes 0, 1 and 2 */
+    :: FIRST == 0 || FIRST >= 3 -> epoch[1].members = 7; epoch[1].parties = 7  /* nodes 0, 1 and 2 */
     :: FIRST == 0 || FIRST == 2 -> epoch[1].members = 3; epoch[1].parties = 3  /* nodes 0 and 1 */
     :: FIRST == 0 || FIRST == WITNESSED -> epoch[1].members = 3; epoch[1].parties = 7
     fi;
@@ -482,9 +498,14 @@ init {
   }
 end_:
   do
+#if FIRST == STRANGERS
+  :: propose(28, 3)  /* node 3 takes over, with 4 as its standby, and only 2 stays */
+  :: propose(22, 4)  /* node 4 takes over, with 1 and 2 */
+#else
   :: propose(14, 3)  /* node 3 takes over, with 1 and 2 */
   :: propose(13, 0)  /* the owner stays, and 3 replaces 1 */
   :: propose(12, 2)  /* only 2 and 3 are left */
+#endif
   :: activate(2) :: activate(3)
   SEALS(2, 1) SEALS(3, 1) SEALS(3, 2)
   :: decide(2) :: decide(3)
