@@ -21,6 +21,11 @@ constexpr int kPlacesOfFullFetch = 8;
 // Such a scrap takes only this fraction of a place.
 constexpr int kScrapsPerPlace = 8;
 constexpr size_t kLeastShardsToSweep = 16;
+// All the heirs of an owner turn to the same few nodes at once. What they have asked for queues on those nodes' links,
+// ahead of commits and reads. So the askers share this many bytes for each fetch that one has under way.
+constexpr uint64_t kSharedReplyBytes = 2 * kMiB;
+constexpr uint64_t kLeastReplyBytes = 128 * kKiB;
+constexpr Duration kAskerCountsFor = 250ms;
 
 std::vector<Record> ParseReply(const FetchRecords& request, const std::vector<Bytes>& reply) {
   std::vector<Record> records;
@@ -42,20 +47,31 @@ Fetcher::Fetcher(Runtime& runtime, Peers& peers, LogStore& store, const ClusterM
   queues_[Purpose::kTail].free_places = 64 * kScrapsPerPlace;
   queues_[Purpose::kReplay].free_places = 3 * kPlacesOfFullFetch * kScrapsPerPlace;
   queues_[Purpose::kBackfill].free_places = 1;
-  peers_.Serve<FetchRecords>([this](const Process&, const FetchRecords& request, Responder<FetchRecords> respond) {
-    store_.Read(request.shard, request.wanted,
-                [respond = std::move(respond)](const std::vector<Record>& records) mutable {
-                  std::vector<Bytes> reply;
-                  reply.reserve(records.size());
-                  for (const Record& record : records) reply.push_back(record.bytes());
-                  respond(std::move(reply));
-                });
+  peers_.Serve<FetchRecords>([this](const Process& from, const FetchRecords& request, Responder<FetchRecords> respond) {
+    Serve(from.node, request, std::move(respond));
   });
 }
 
-void Fetcher::Fetch(ShardId shard, const Extent& wanted, const std::vector<NodeId>& sources, Purpose purpose,
-                    Done done) {
-  auto job = std::make_unique<Job>(Job{{shard, wanted}, {sources.begin(), sources.end()}, purpose, std::move(done)});
+uint64_t Fetcher::ShareOf(NodeId asker) {
+  const Instant now = askers_[asker] = runtime_.Now();
+  std::erase_if(askers_, [now](const auto& entry) { return now - entry.second > kAskerCountsFor; });
+  return std::max(kSharedReplyBytes / askers_.size(), kLeastReplyBytes);
+}
+
+void Fetcher::Serve(NodeId asker, const FetchRecords& request, Responder<FetchRecords> respond) {
+  runtime_.Count("log.fetches_served");
+  auto on_read = [&runtime = runtime_, respond = std::move(respond)](const std::vector<Record>& records) mutable {
+    runtime.Count("log.records_served", records.size());
+    std::vector<Bytes> reply;
+    reply.reserve(records.size());
+    for (const Record& record : records) reply.push_back(record.bytes());
+    respond(std::move(reply));
+  };
+  store_.Read(request.shard, request.wanted, std::move(on_read), ShareOf(asker));
+}
+
+void Fetcher::Fetch(ShardId shard, const Extent& wanted, std::vector<Keeper> sources, Purpose purpose, Done done) {
+  auto job = std::make_unique<Job>(Job{{shard, wanted}, std::move(sources), purpose, std::move(done)});
   if (PlaceToSweep(*job) == nullptr) return Enqueue(std::move(job));
   to_sweep_.push_back(std::move(job));
   sweep_.Request();
@@ -163,22 +179,37 @@ Callback<std::vector<Record>> Fetcher::AwaitOwnDisk(std::unique_ptr<Job> job, bo
   });
 }
 
+// Asking a node that is frozen would hold the job up, and so would a flooded link, over which no call times out, or a
+// disk that hangs. Asking a new member would cost a round trip in vain.
+//
+// All of an owner's log is on its one standby, whose link and disk carry commits. The same log is spread over several
+// backups, for which no commit waits. So old log comes from the backup, unless fetches pile up there. See
+// journal/heirs-fetch-the-log.md.
+std::vector<Keeper>::const_iterator Fetcher::BestSource(const Job& job) const {
+  return std::ranges::min_element(job.sources, {}, [&](const Keeper& source) {
+    const NodeInfo* node = map_.Find(source.node);
+    const HealthFault health_fault = node != nullptr ? node->health_fault : HealthFault::kNone;
+    const bool silent = peers_.Suspected(source.node) || (node != nullptr && !node->up);
+    const bool slow = health_fault == HealthFault::kSlowLink || health_fault == HealthFault::kHungDisk;
+    std::pair<ptrdiff_t, bool> burden;
+    if (job.purpose != Purpose::kTail) {
+      const bool backup = node != nullptr && node->role == Role::kBackup;
+      const auto there = [&](const auto& call) { return std::get<NodeId>(call.first) == source.node; };
+      burden = {std::ranges::count_if(calls_, there) + (backup ? 0 : 1), !backup};
+    }
+    return std::tuple(silent, slow, !source.voted, burden);
+  });
+}
+
 void Fetcher::TryNextSource(std::unique_ptr<Job> job) {
   job->stretch.reset();
-  std::erase(job->sources, peers_.self().node);
-  // Asking a node that is frozen would hold the job up, and so would a flooded link, over which no call times out,
-  // or a disk that hangs.
-  const auto source = std::ranges::min_element(job->sources, {}, [this](NodeId id) {
-    const NodeInfo* node = map_.Find(id);
-    const HealthFault health_fault = node != nullptr ? node->health_fault : HealthFault::kNone;
-    return std::pair(peers_.Suspected(id),
-                     health_fault == HealthFault::kSlowLink || health_fault == HealthFault::kHungDisk);
-  });
+  std::erase_if(job->sources, [this](const Keeper& source) { return source.node == peers_.self().node; });
+  const auto source = BestSource(*job);
   if (source == job->sources.end()) {
     if (std::exchange(job->asks_own_disk_last, false)) return TryOwnDisk(std::move(job), false);
     return Finish(std::move(job), {});
   }
-  const NodeId node = *source;
+  const NodeId node = source->node;
   job->sources.erase(source);
   Ask(node, std::move(job));
 }

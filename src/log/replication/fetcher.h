@@ -32,13 +32,13 @@ class Fetcher {
   Fetcher(Runtime& runtime, Peers& peers, LogStore& store, const ClusterMap& map);
 
   // Gives consecutive records from the start of `wanted`, or none if neither this node nor any of `sources` did.
-  void Fetch(ShardId shard, const Extent& wanted, const std::vector<NodeId>& sources, Purpose purpose, Done done);
+  void Fetch(ShardId shard, const Extent& wanted, std::vector<Keeper> sources, Purpose purpose, Done done);
   Relays& relays() { return relays_; }
 
  private:
   struct Job {
     FetchRecords request;
-    std::deque<NodeId> sources;
+    std::vector<Keeper> sources;
     Purpose purpose = Purpose::kTail;
     Done done;
     bool asks_own_disk_last = false;
@@ -55,6 +55,9 @@ class Fetcher {
     std::deque<std::unique_ptr<Job>> waiting;
   };
 
+  void Serve(NodeId asker, const FetchRecords& request, Responder<FetchRecords> respond);
+  // How much one reply may bring this node, which is asking now.
+  uint64_t ShareOf(NodeId asker);
   int PlacesFor(const Job& job) const;
   void Enqueue(std::unique_ptr<Job> job);
   // Null unless a sweep could serve it.
@@ -64,6 +67,8 @@ class Fetcher {
   Callback<std::vector<Record>> AwaitOwnDisk(std::unique_ptr<Job> job, bool first);
   void StartWaiting(Purpose purpose);
   void TryOwnDisk(std::unique_ptr<Job> job, bool first);
+  // The end if none is left.
+  std::vector<Keeper>::const_iterator BestSource(const Job& job) const;
   void TryNextSource(std::unique_ptr<Job> job);
   void Ask(NodeId node, std::unique_ptr<Job> job);
   void Finish(std::unique_ptr<Job> job, std::vector<Record> records);
@@ -76,6 +81,7 @@ class Fetcher {
   std::set<ShardId> starved_;             // Those whose last replay got nothing.
   std::optional<uint64_t> record_bytes_;  // About the largest that it has lately fetched.
   std::map<NodeId, Duration> patience_;
+  std::map<NodeId, Instant> askers_;  // When each last asked this node for records.
   Relays relays_{runtime_, peers_, map_};
   std::map<std::tuple<NodeId, Lane, std::string>, Call> calls_;  // The string is the encoded request.
   std::vector<std::unique_ptr<Job>> to_sweep_;

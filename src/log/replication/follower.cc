@@ -7,6 +7,8 @@ namespace {
 
 constexpr uint64_t kMostBacklogBytes = 64 * kMiB;
 constexpr uint64_t kCalmBacklogBytes = 8 * kMiB;
+// As much as one piece of a backfill. Live records share their sync with no more.
+constexpr uint64_t kMostReplayedBacklogBytes = 1 * kMiB;
 constexpr Duration kLongestWaitToTrim = 10s;
 constexpr Duration kNeededAfter = 800ms;  // Before the owner gives up on a write.
 
@@ -77,6 +79,23 @@ void Follower::OnAppend(const Append& append, const Record* record) {
   progress_.CheckOrder();
   if (gap) Advance();
   if (append.answered != 0) questions_.Finish(append.answered);
+}
+
+void Follower::OnReplayed(const Record& record) {
+  Wal& wal = context_.store.wal();
+  const bool lacks = votes_ && record.index() > progress_.whole && record.index() < opened_at_;
+  if (!lacks || sealed() || backfilling_ || StandsAside() || wal.backlog_bytes() >= kMostReplayedBacklogBytes) return;
+  context_.store.Add(record);
+  ++unsynced_replayed_;
+  wal.AfterSync(life_.Bind([this] {
+    if (--unsynced_replayed_ == 0) Advance();
+  }));
+}
+
+bool Follower::ReplayBringsLog() const {
+  const Consumer* consumer = progress_.consumer;
+  return unsynced_replayed_ > 0 ||
+         (consumer != nullptr && consumer->applied() + 1 < opened_at_ && consumer->has_room_to_replay());
 }
 
 // So an image of a backup's disk has every write that its log had, in one form or the other.
@@ -166,7 +185,7 @@ void Follower::Advance() {
   if (progress_.held < progress_.last && !fetching_tail_) {
     if (const auto gap = Gap(std::max(progress_.held, trimmed), progress_.last)) FetchTail(*gap);
   }
-  if (progress_.whole < progress_.held && progress_.commit != 0 && !backfilling_) {
+  if (progress_.whole < progress_.held && progress_.commit != 0 && !backfilling_ && !ReplayBringsLog()) {
     if (const auto gap = Gap(progress_.whole, progress_.held)) Backfill(*gap);
   }
   starved_ &= progress_.held < progress_.last || progress_.whole < progress_.held;
@@ -184,14 +203,11 @@ std::optional<Extent> Follower::Gap(LogIndex after, LogIndex last) const {
 void Follower::FetchTail(const Extent& gap) {
   fetching_tail_ = true;
   context_.runtime.Count("log.tail_fetched");
-  // The last records of an epoch are often only with its owner, and writes wait while others are asked in vain.
-  std::vector<NodeId> sources = opening_.lineage.Keepers();
-  const std::vector<NodeId>& makers = opening_.lineage.At(gap.first).keepers;
-  std::ranges::stable_partition(sources, [&](NodeId id) {
-    const NodeInfo* node = context_.map.Find(id);
-    return !makers.empty() && id == makers.front() && node != nullptr && node->up;
-  });
-  context_.fetcher.Fetch(shard_, gap, sources, Fetcher::Purpose::kTail,
+  // An epoch's last records reach its members in their order, and writes wait while the wrong one is asked.
+  std::vector<Keeper> sources = opening_.lineage.KeepersOf(gap.first);
+  const std::vector<NodeId>& members = opening_.lineage.At(gap.first).keepers;
+  std::ranges::stable_sort(sources, {}, [&](const Keeper& source) { return std::ranges::find(members, source.node); });
+  context_.fetcher.Fetch(shard_, gap, std::move(sources), Fetcher::Purpose::kTail,
                          life_.Bind([this](const std::vector<Record>& records, const Fetcher::Place&) {
                            fetching_tail_ = false;
                            OnFetched(records);
@@ -211,7 +227,7 @@ void Follower::Backfill(const Extent& gap) {
       if (go_on) Advance();
     }));
   };
-  context_.fetcher.Fetch(shard_, gap, opening_.lineage.Keepers(), Fetcher::Purpose::kBackfill,
+  context_.fetcher.Fetch(shard_, gap, opening_.lineage.KeepersOf(gap.first), Fetcher::Purpose::kBackfill,
                          life_.Bind(std::move(on_fetched)));
 }
 

@@ -36,6 +36,8 @@ class Follower {
   bool calm() const { return sealed() || !votes_ || progress_.stored == progress_.last; }
 
   void OnAppend(const Append& append, const Record* record);
+  // Takes a committed record that a replay has fetched, so that a new member need not fetch it a second time.
+  void OnReplayed(const Record& record);
   void OnStoreChanged(bool damage);
   void Tick();
 
@@ -63,6 +65,8 @@ class Follower {
   void Advance();
   // The first records in (after, last] that are not here.
   std::optional<Extent> Gap(LogIndex after, LogIndex last) const;
+  // Whether the older log is coming by way of OnReplayed. What that passes over is fetched afterwards.
+  bool ReplayBringsLog() const;
   void FetchTail(const Extent& gap);
   void Backfill(const Extent& gap);
   void OnFetched(const std::vector<Record>& records);
@@ -88,6 +92,7 @@ class Follower {
   const Opening opening_;
   Callback<const Ack&> send_;
   Fetcher::Place backfill_place_;
+  uint64_t unsynced_replayed_ = 0;  // Records.
   Rounds questions_;
   uint64_t most_debt_bytes_ = 0;
   bool needed_ = false;  // The log has failed to commit without it.

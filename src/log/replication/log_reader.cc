@@ -71,7 +71,7 @@ bool LogReader::Apply(Ring<Record>& records) {
   return true;
 }
 
-void LogReader::Pump(const Follower& follower) {
+void LogReader::Pump(Follower& follower) {
   const LogIndex before = consumer_.applied();
   starved_ &= before < follower.commit();
   if (before >= follower.commit() && !replaying_) return;
@@ -86,6 +86,7 @@ void LogReader::Pump(const Follower& follower) {
     } else if (!consumer_.has_room_to_replay()) {
       break;
     } else if (Leads(fetched_, follower, wanted)) {
+      follower.OnReplayed(fetched_.front());
       if (!Apply(fetched_)) break;
     } else {
       Replay(follower, fresh_.empty() ? follower.commit() : std::min(follower.commit(), fresh_.front().index() - 1));
@@ -110,7 +111,7 @@ void LogReader::Replay(const Follower& follower, LogIndex last) {
   const Lineage& lineage = follower.opening().lineage;
   const LogIndex first = consumer_.applied() + 1;
   const Extent wanted{lineage.At(first).epoch, first, std::min(last, lineage.SpanEnd(first))};
-  context_.fetcher.Fetch(shard_, wanted, lineage.Keepers(), Fetcher::Purpose::kReplay,
+  context_.fetcher.Fetch(shard_, wanted, lineage.KeepersOf(first), Fetcher::Purpose::kReplay,
                          life_.Bind([this](std::vector<Record> records, Fetcher::Place place) {
                            place_ = std::move(place);
                            fetching_ = false;

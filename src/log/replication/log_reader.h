@@ -16,7 +16,7 @@ class LogReader {
 
   // Keeps a record that is not yet committed, if memory allows.
   void Offer(const Record& record, const Follower& follower);
-  void Pump(const Follower& follower);
+  void Pump(Follower& follower);
   // Whether it keeps no record, so that the next may go straight to the consumer.
   bool idle() const { return fresh_.empty() && !replaying_; }
   // Whether it needs a record that no node has been able to give.

@@ -29,6 +29,13 @@ struct Span {
   bool lost() const { return epoch == Epoch{}; }
 };
 
+// A node that may have a certain record.
+struct Keeper {
+  NodeId node{};
+  bool voted =
+      false;  // It was a member of the epoch that made the record. Any other has it only once it has copied it.
+};
+
 // Which epoch's record stands at each index, as one epoch sees it. Records of any other epoch at that index were never
 // committed. Spans are in order; the last is the epoch's own, and has no end.
 struct Lineage {
@@ -71,6 +78,12 @@ struct Lineage {
         if (!Contains(keepers, node)) keepers.push_back(node);
       }
     }
+    return keepers;
+  }
+  std::vector<Keeper> KeepersOf(LogIndex index) const {
+    std::vector<Keeper> keepers;
+    for (const NodeId node : Keepers())
+      keepers.push_back({node, Contains(At(index).keepers, node)});
     return keepers;
   }
 };

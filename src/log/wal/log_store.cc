@@ -207,12 +207,12 @@ LogIndex LogStore::FirstHeld(ShardId shard, const Extent& wanted) const {
 
 template <class Finder>
 void LogStore::ReadFound(ShardId shard, const Extent& wanted, const Finder& find, Reader reader,
-                         Callback<std::vector<Record>> done) {
+                         Callback<std::vector<Record>> done, uint64_t most_bytes) {
   std::vector<Place> places;
   uint64_t bytes = 0;
   for (LogIndex index = wanted.first; index <= wanted.last && places.size() < kReadRecords; ++index) {
     const Location* location = find(index);
-    if (location == nullptr || (bytes + location->bytes > kReadBytes && !places.empty())) break;
+    if (location == nullptr || (bytes + location->bytes > std::min(most_bytes, kReadBytes) && !places.empty())) break;
     bytes += location->bytes;
     places.push_back({shard, wanted.epoch, index, *location});
   }
@@ -233,12 +233,12 @@ void LogStore::ReadFound(ShardId shard, const Extent& wanted, const Finder& find
   reading_.Reserve(std::max(bytes, kLeastReadBytes), runtime_.Now() + kLongestWaitToRead, std::move(read));
 }
 
-void LogStore::Read(ShardId shard, const Extent& wanted, Callback<std::vector<Record>> done) {
+void LogStore::Read(ShardId shard, const Extent& wanted, Callback<std::vector<Record>> done, uint64_t most_bytes) {
   const auto in_log = [&](LogIndex index) { return IfSynced(Find(shard, wanted.epoch, index)); };
   const auto aside = [&](LogIndex index) { return set_aside_.Find(shard, wanted.epoch, index); };
   if (FindReadable(shard, wanted.epoch, wanted.first) == nullptr && aside(wanted.first) != nullptr)
-    return ReadFound(shard, wanted, aside, &LogStore::ReadSetAside, std::move(done));
-  ReadFound(shard, wanted, in_log, &LogStore::ReadPlaces, std::move(done));
+    return ReadFound(shard, wanted, aside, &LogStore::ReadSetAside, std::move(done), most_bytes);
+  ReadFound(shard, wanted, in_log, &LogStore::ReadPlaces, std::move(done), most_bytes);
 }
 
 void LogStore::ReadSetAside(std::vector<Place> places, Callback<Wal::Reading> done) {

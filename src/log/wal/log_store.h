@@ -82,8 +82,9 @@ class LogStore {
   LogIndex Reach(ShardId shard, const Lineage& lineage, LogIndex after, bool synced) const;
   // The first index in `wanted` whose record is here, or one past its end.
   LogIndex FirstHeld(ShardId shard, const Extent& wanted) const;
-  // Gives synced records from the start of `wanted`: a few megabytes at most, and none if the first is not here.
-  void Read(ShardId shard, const Extent& wanted, Callback<std::vector<Record>> done);
+  // Gives synced records from the start of `wanted`: a megabyte at most, or `most_bytes`, unless the first is larger.
+  // It gives none if the first is not here.
+  void Read(ShardId shard, const Extent& wanted, Callback<std::vector<Record>> done, uint64_t most_bytes = UINT64_MAX);
   // The steps of a read of many shards. Null unless the record is here, synced, and not known to be damaged.
   const Location* FindReadable(ShardId shard, Epoch epoch, LogIndex index) const;
   void ReadPlaces(std::vector<Place> places, Callback<Wal::Reading> done);
@@ -197,7 +198,7 @@ class LogStore {
   // `find` gives the location of an index, or null.
   template <class Finder>
   void ReadFound(ShardId shard, const Extent& wanted, const Finder& find, Reader reader,
-                 Callback<std::vector<Record>> done);
+                 Callback<std::vector<Record>> done, uint64_t most_bytes = UINT64_MAX);
   void ReadHeld(ShardId shard, const HeldLog::Found& found, LogIndex last, Callback<std::vector<Record>> done);
   void ReadSetAside(std::vector<Place> places, Callback<Wal::Reading> done);
 

@@ -7,7 +7,9 @@ namespace {
 constexpr size_t kMostCarriedBytes = 1 * kMiB;
 // A gateway that is in touch has asked by then.
 constexpr Duration kLongestHoldUp = 3s;
-constexpr LogIndex kFirstWindow = 64;
+// A Moment is up to 200 ms old, which is about so many records of a far stream. Clients wait while an heir fetches
+// them.
+constexpr LogIndex kFirstWindow = 32;
 constexpr LogIndex kLargestWindow = 4096;
 constexpr Duration kFetchAgain = 20ms;
 constexpr Duration kLongestTick = 2s;
@@ -146,7 +148,7 @@ void ShardReceipts::Fetch(LogIndex first, LogIndex next, Moment earliest) {
     runtime.After(records.empty() ? kFetchAgain : Duration(),
                   fetches_.Bind([this, first, next, earliest] { Fetch(first, next, earliest); }));
   };
-  context_.logs.fetcher().Fetch(shard_, {lineage.At(next).epoch, next, gap_before_ - 1}, lineage.Keepers(),
+  context_.logs.fetcher().Fetch(shard_, {lineage.At(next).epoch, next, gap_before_ - 1}, lineage.KeepersOf(next),
                                 awaited() ? Fetcher::Purpose::kTail : Fetcher::Purpose::kReplay,
                                 fetches_.Bind(std::move(fetched)));
 }
