@@ -360,5 +360,21 @@ TEST_F(GatewayReceiptsInTheLog, AfterARestartThatDoesNotReplayThem) {
   EXPECT_GT(world.counter("receipts.records_fetched"), 500);
 }
 
+TEST_F(GatewayReceiptsInTheLog, AnHeirThatLacksThemFetchesTheLastBeforeAnyoneAsks) {
+  Lengthen();
+  const auto stall_reads = [this](bool stalled) {
+    for (const std::string& node : cluster.Nodes()) cluster.host(node).StallPool(Pool::kRead, stalled);
+  };
+  stall_reads(true);  // So the next standby can't copy the log.
+  cluster.host(cluster.NameOf(cluster.PlacementOf("k").members.at(1))).Kill();
+  world.RunFor(500ms);
+  Owner().Kill();
+  world.RunFor(500ms);
+  stall_reads(false);
+  world.RunFor(3s);
+  EXPECT_GT(world.counter("receipts.records_fetched"), 0);
+  EXPECT_LE(world.counter("receipts.records_fetched"), 32);
+}
+
 }  // namespace
 }  // namespace tercet::whole::gateway_receipts_test

@@ -32,8 +32,7 @@ struct Span {
 // A node that may have a certain record.
 struct Keeper {
   NodeId node{};
-  bool voted =
-      false;  // It was a member of the epoch that made the record. Any other has it only once it has copied it.
+  bool voted = false;  // In the epoch that made the record. Any other node has it only once it has copied it.
 };
 
 // Which epoch's record stands at each index, as one epoch sees it. Records of any other epoch at that index were never
@@ -82,8 +81,7 @@ struct Lineage {
   }
   std::vector<Keeper> KeepersOf(LogIndex index) const {
     std::vector<Keeper> keepers;
-    for (const NodeId node : Keepers())
-      keepers.push_back({node, Contains(At(index).keepers, node)});
+    for (const NodeId node : Keepers()) keepers.push_back({node, Contains(At(index).keepers, node)});
     return keepers;
   }
 };

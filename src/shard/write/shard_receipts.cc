@@ -46,6 +46,7 @@ void ShardReceipts::OnServing(const Opening& opening) {
   gap_ends_ = Moment::Before(opening.placement.epoch.number);
   window_ = kFirstWindow;
   serving_since_ = Awake();
+  FetchWindow();
 }
 
 void ShardReceipts::OnSealing(LogIndex commit) {
@@ -118,8 +119,13 @@ Bytes ShardReceipts::Carry(LogIndex covered) {
 }
 
 void ShardReceipts::FetchWindow() {
-  if (fetching_ || whole() || (!wants_all_ && !awaited())) return;
+  if (fetching_ || whole() || window_ == 0) return;
   const Lineage& lineage = context_.logs.Of(shard_).follower()->opening().lineage;
+  // An heir that was no member gets the first window over the network, so it begins before the gateways have found it.
+  const LogIndex back = gap_before_ - kFirstWindow;
+  const bool foreseen = window_ == kFirstWindow && gap_before_ - gap_after_ > kFirstWindow &&
+                        context_.logs.store().FindReadable(shard_, lineage.At(back).epoch, back) == nullptr;
+  if (!foreseen && !wants_all_ && !awaited()) return;
   const Span& span = lineage.At(gap_before_ - 1);
   if (span.lost()) {
     gap_before_ = span.first < gap_before_ ? span.first : 0;
@@ -149,7 +155,7 @@ void ShardReceipts::Fetch(LogIndex first, LogIndex next, Moment earliest) {
                   fetches_.Bind([this, first, next, earliest] { Fetch(first, next, earliest); }));
   };
   context_.logs.fetcher().Fetch(shard_, {lineage.At(next).epoch, next, gap_before_ - 1}, lineage.KeepersOf(next),
-                                awaited() ? Fetcher::Purpose::kTail : Fetcher::Purpose::kReplay,
+                                wants_all_ && !awaited() ? Fetcher::Purpose::kReplay : Fetcher::Purpose::kTail,
                                 fetches_.Bind(std::move(fetched)));
 }
 
