@@ -113,6 +113,9 @@ simulator's chaos makes small clusters wide at times. We also ran all tests of w
 `StaggeredImages` then failed under 5 seeds of 24, by the first cost above. Two tests failed that give a backup 20 or 50 ms
 to get a write, and one on a disk's room, which we did not trace.
 
+Each rule's test was seen to fail with its knob off. On the rig, with every other node on the earlier program, no answer
+was wrong, and a kill paused writes for 123 ms.
+
 **The checker of commits was too strict.** `Creation` cuts all power and wipes etcd while the first epochs open. A shard
 may then begin anew without its first active record, since no disk says yet that it has begun. It can't have a write, whose
 sync would take that note along. The code before these changes failed so under 18 of 25 shifts of the seed.
