@@ -23,7 +23,7 @@ record at once. The others get it after its commit, and can apply it as it arriv
 |---|---|
 | The partner | In the same turn of the loop |
 | The third member, and backups with no vote | At the commit if the link has been quiet; otherwise within 16 ms of it, or with any urgent message, such as the answer to a backup's read |
-| The third member, once the partner or the owner's disk has taken twice as long as a commit usually does, which is 3 to 30 ms | At once, until a record is synced in time again. `log.hedged` counts this |
+| The third member, once the partner or the owner's disk has taken twice as long as a commit usually does, which is 3 to 30 ms | At once, until a record is synced in time again. `log.hedged` counts these records |
 
 A third member syncs committed records within 16 ms, and says so within 16 more. From 16 nodes on, all three steps wait for [the slow tick](../one-slow-tick.md) of 100 ms:
 the records leave at one tick, unless 64 KiB have gathered, are synced 50 ms later, and are acknowledged at the next.

@@ -16,36 +16,37 @@ Hedge::Hedge(Runtime& runtime, Hooks hooks)
 
 void Hedge::OnAppended(ShardId shard, LogIndex index, NodeId partner) {
   if (!turn_) {
-    turn_ = patience_.Now();
+    turn_ = runtime_.Now();
     end_turn_.Request();
     patience_.OnWaiting(shard, index);
   }
-  patience_.LookSoon();
+  if (waits_.empty()) patience_.Watch(turn_);
   waits_.push_back({shard, index, partner, *turn_});
-  if (late_partners_.contains(partner)) hooks_.call_spare(shard);
+  if (late_partners_.contains(partner)) CallSpare(waits_.back());
+}
+
+void Hedge::OnSynced() {
+  for (; !waits_.empty() && !Awaited(waits_.front()); waits_.pop_front()) late_partners_.erase(waits_.front().partner);
+  WatchOldest();
 }
 
 void Hedge::Look() {
-  const Instant now = patience_.Now();
-  Partners overdue;
-  for (; !waits_.empty(); waits_.pop_front()) {
-    const Wait& wait = waits_.front();
-    if (!hooks_.awaits(wait.shard, wait.index)) {
-      if (!overdue.contains(wait.partner)) late_partners_.erase(wait.partner);
-    } else if (now - wait.began < patience_.limit()) {
-      break;
-    } else {
-      overdue.insert(wait.partner);
-    }
-    if (overdue.contains(wait.partner)) hooks_.call_spare(wait.shard);
+  const Instant overdue_since = runtime_.Now() - patience_.limit();
+  for (Wait& wait : waits_) {
+    if (!Awaited(wait)) continue;
+    if (wait.began <= overdue_since) late_partners_.insert(wait.partner);
+    if (late_partners_.contains(wait.partner)) CallSpare(wait);
   }
-  for (const NodeId partner : overdue) {
-    if (late_partners_.insert(partner).second) runtime_.Count("log.hedged");
-  }
-  for (const Wait& wait : waits_) {
-    if (overdue.contains(wait.partner)) hooks_.call_spare(wait.shard);
-  }
-  if (!waits_.empty()) patience_.LookSoon();
+  while (!waits_.empty() && waits_.front().began <= overdue_since) waits_.pop_front();
+  WatchOldest();
 }
+
+void Hedge::CallSpare(Wait& wait) {
+  if (std::exchange(wait.hedged, true)) return;
+  runtime_.Count("log.hedged");
+  hooks_.call_spare(wait.shard);
+}
+
+void Hedge::WatchOldest() { patience_.Watch(waits_.empty() ? std::nullopt : std::optional(waits_.front().began)); }
 
 }  // namespace tercet

@@ -24,26 +24,30 @@ class Hedge {
   Hedge(Runtime& runtime, Hooks hooks);
 
   void OnAppended(ShardId shard, LogIndex index, NodeId partner);
+  // Members have synced more.
+  void OnSynced();
   void OnTwoCopies(ShardId shard, LogIndex index) { patience_.OnReached(shard, index); }
 
  private:
-  using Partners = std::set<NodeId>;
-
   struct Wait {
     ShardId shard = 0;
     LogIndex index = 0;
     NodeId partner{};
     Instant began;
+    bool hedged = false;
   };
 
+  bool Awaited(const Wait& wait) { return hooks_.awaits(wait.shard, wait.index); }
   void Look();
+  void CallSpare(Wait& wait);
+  void WatchOldest();
 
   Runtime& runtime_;
   Hooks hooks_;
   std::deque<Wait> waits_;       // Oldest first. None is much older than the patience.
   std::optional<Instant> turn_;  // Read once for all records of a turn of the loop.
   Patience patience_;
-  Partners late_partners_;
+  std::set<NodeId> late_partners_;
   Deferred end_turn_;
 };
 

@@ -5,7 +5,7 @@
 
 #include "base/hedge_delay.h"
 #include "base/ids.h"
-#include "log/wal/beats.h"
+#include "runtime/schedule.h"
 
 namespace tercet {
 
@@ -18,18 +18,23 @@ class Patience {
   Patience(Runtime& runtime, double medians, Task look)
       : runtime_(runtime), look_(std::move(look)), limit_({medians, kLeast, kMost}, kLeast) {}
 
-  // Runs `look` at the next beat.
-  void LookSoon() {
-    if (std::exchange(looking_, true)) return;
-    AtNextBeat(runtime_, kFlushBeat, life_.Bind([this, due = runtime_.Now() + kFlushBeat] {
-      excused_ += std::max(runtime_.Now() - due, Duration());
-      looking_ = false;
-      look_();
+  // Runs `look` at the first beat at which a wait that began at `oldest` has passed the limit, in place of any look
+  // that was planned. Call it again when that wait ends, so that a loop whose partners are in time never wakes for
+  // this.
+  void Watch(std::optional<Instant> oldest) {
+    // Where waits are this short, moving the timer for each would cost more than a needless look.
+    if (oldest == watched_ || (watched_ && limit() < kFlushBeat && (!oldest || *oldest > *watched_))) return;
+    if (std::exchange(watched_, oldest)) timer_.Reset();
+    if (!oldest) return;
+    const Instant now = runtime_.Now();
+    const Duration left = std::max(*oldest + limit() - now, Duration());
+    const Instant due = now + left + kFlushBeat - (SinceBeat(runtime_, kFlushBeat) + left) % kFlushBeat;
+    runtime_.After(due - now, timer_.Bind([this, due] {
+      // A loop that has stalled waits as long again, since its question or the answer may have been held up too.
+      const Duration late = runtime_.Now() - due;
+      late < kStall ? Look() : runtime_.After(std::min(late, limit()), timer_.Bind([this] { Look(); }));
     }));
   }
-  // The clock to hold against limit(). It leaves out the time by which looks were late, since an answer may have been
-  // lying unread meanwhile.
-  Instant Now() const { return runtime_.Now() - excused_; }
 
   // The shard has begun to wait for `goal`, which is a record or a round.
   void OnWaiting(ShardId shard, uint64_t goal) {
@@ -43,6 +48,7 @@ class Patience {
   Duration limit() const { return limit_.get(); }
 
  private:
+  static constexpr Duration kStall = 1ms;
   static constexpr Duration kLeast = 3ms;
   static constexpr Duration kMost = 30ms;
 
@@ -52,6 +58,10 @@ class Patience {
     Instant began;
   };
 
+  void Look() {
+    watched_.reset();
+    look_();
+  }
   void Learn(Instant now) {
     limit_.Learn(now - timed_->began);
     timed_.reset();
@@ -59,11 +69,10 @@ class Patience {
 
   Runtime& runtime_;
   Task look_;
-  bool looking_ = false;
-  Duration excused_{};
+  std::optional<Instant> watched_;
   HedgeDelay limit_;
   std::optional<Timed> timed_;
-  Lifetime life_;
+  Lifetime timer_;
 };
 
 }  // namespace tercet

@@ -35,7 +35,7 @@ void ReadIndex::Add(NodeId node, Waiting waiting) {
 
 void ReadIndex::Ask() {
   const bool can_wait = std::exchange(echoes_can_wait_, false);
-  const Instant now = patience_.Now();
+  const Instant now = runtime_.Now();
   for (auto& [node, partner] : partners_) {
     if (partner.unasked == 0) continue;
     const bool waits = outbox_.AskForEcho(node, ++asked_, can_wait && !partner.slow);
@@ -46,7 +46,16 @@ void ReadIndex::Ask() {
     partner.questions.push_back({asked_, waits ? now + kSlowBeat : now, std::exchange(partner.unasked, 0)});
     if (partner.slow) GiveUp(partner);
   }
-  patience_.LookSoon();
+  WatchOldest();
+}
+
+void ReadIndex::WatchOldest() {
+  std::optional<Instant> oldest;
+  for (const auto& [node, partner] : partners_) {
+    for (const Question& question : partner.questions)
+      oldest = std::min(oldest.value_or(Instant::max()), question.asked);
+  }
+  patience_.Watch(oldest);
 }
 
 void ReadIndex::OnEcho(const Process& from, const LogEcho& echo) {
@@ -56,7 +65,7 @@ void ReadIndex::OnEcho(const Process& from, const LogEcho& echo) {
     partner.questions.pop_front();
     partner.stamped_by = from.incarnation;
     partner.stamp = echo.stamp;
-    partner.slow = partner.slow && patience_.Now() - question.asked >= patience_.limit();
+    partner.slow = partner.slow && runtime_.Now() - question.asked >= patience_.limit();
     for (size_t i = 0; i < question.waits; ++i) {
       auto [wait, for_all] = std::move(partner.waits.front());
       partner.waits.pop_front();
@@ -69,10 +78,11 @@ void ReadIndex::OnEcho(const Process& from, const LogEcho& echo) {
       }
     }
   }
+  WatchOldest();
 }
 
 void ReadIndex::Look() {
-  const Instant now = patience_.Now();
+  const Instant now = runtime_.Now();
   for (auto& [node, partner] : partners_) {
     const auto overdue = [&](const Question& each) { return now - each.asked >= patience_.limit(); };
     if (std::ranges::any_of(partner.questions, overdue)) {
@@ -80,8 +90,8 @@ void ReadIndex::Look() {
       GiveUp(partner);
       std::erase_if(partner.questions, overdue);
     }
-    if (!partner.questions.empty()) patience_.LookSoon();
   }
+  WatchOldest();
 }
 
 void ReadIndex::GiveUp(Partner& partner) {

@@ -67,6 +67,7 @@ class ReadIndex {
 
   void Add(NodeId node, Waiting waiting);
   void Ask();
+  void WatchOldest();
   void Look();
   void GiveUp(Partner& partner);
 
