@@ -1,6 +1,6 @@
 # What a flush costs, and who needs it at once
 
-Area: log. Kind: decision. State: current.
+Area: log. Kind: decision. State: current. [The hedge](tail-of-pipelines.md#commits) has since lost its timer.
 
 **Problem.** The default local cluster took 1.7 to 1.8 cores for 10,000 writes a second of the rollout mix. Counting each thread's wake-ups showed why: nearly every second write had a flush
 of its own, and each flush woke four processes and synced three disks. The log threads alone woke 13,000 to 23,000 times a second. On this virtual machine a wake-up costs 15 to 30 µs, and a sync three to five of them.
