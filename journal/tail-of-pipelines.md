@@ -26,9 +26,9 @@ four connections. One kind of process at a time stood still for random times.
 | Who is late | What it cost | Now |
 |---|---|---|
 | A holder's loop | 20 ms, or over 40 if the other holders had stalled in the last second | Twice its median, and 8 ms at least |
-| A holder's disk | 100 ms, since it answered other lookups meanwhile | The same |
+| A holder's disk | 100 ms, since it answered other lookups meanwhile | As for its loop |
 | The standby's disk, or the owner's | Three times a commit, for nearly each flush of the stall | Twice a commit, for the first two |
-| The standby's loop | The same. But it is an owner too, so pipelines wait for it anyway | Only lone writes can gain |
+| The standby's loop | As for its disk. But it is an owner too, so pipelines wait for it anyway | Only lone writes can gain |
 | The owner's loop | The stall | The stall |
 
 A lookup holds up only its own connection's writes to that slot. Other writes of the link, the shard and the batch already
@@ -106,7 +106,7 @@ a test of relief at 9 of 16 seeds: that test's node is only just over the floor 
 timer is rounded up to the beat, as the looks were. Where commits take under 2 ms it is not cancelled, since that would add
 system calls to each lone write.
 
-`AHeavyStreamLeavesTheSpareMemberLittleToCatchUp` allowed 50 records, and saw up to 53 at three seeds in ten. A hedge's records are
+`AHeavyStreamLeavesTheSpareMemberLittleToCatchUp` allowed 52 records, and saw 53 at 5 of 100 seeds. A hedge's records are
 shown only with the next frame, which its sum left out, so it allows 56. Without its rule there would be about 100.
 
 ## A recall that moved nothing

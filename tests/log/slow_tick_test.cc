@@ -114,7 +114,9 @@ TEST_F(SlowTick, AWideClustersSpareMemberSyncsOnceATickAndTrailsByNoMore) {
 
 TEST_F(SlowTick, AHeavyStreamLeavesTheSpareMemberLittleToCatchUp) {
   Widen();
-  EXPECT_LE(Stream(1s, 1ms, std::string(2 * kKiB, 'w')), 64 / 2 + (kSlowBeat + kFlushBeat) / 1ms);
+  // It shows the records of a hedge, which it has already, only with the next frame.
+  constexpr Duration kLongestHedge = 2 * kFlushBeat;
+  EXPECT_LE(Stream(1s, 1ms, std::string(2 * kKiB, 'w')), 64 / 2 + (kSlowBeat + kLongestHedge) / 1ms);
 }
 
 TEST_F(SlowTick, TheSpareMemberStepsInAsFastAsInANarrowCluster) {
