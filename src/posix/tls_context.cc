@@ -15,8 +15,6 @@ namespace tercet::posix {
 namespace {
 
 constexpr Duration kLookEvery = 1s;
-// Lets one system call read several records.
-constexpr size_t kReadAheadBytes = 64 * kKiB;
 
 using Context = std::shared_ptr<SSL_CTX>;
 
@@ -67,7 +65,6 @@ Result<Context> Load(const TlsOptions& options) {
   SSL_CTX_set_num_tickets(raw, 0);
   SSL_CTX_set_mode(raw, SSL_MODE_RELEASE_BUFFERS);
   SSL_CTX_set_read_ahead(raw, 1);
-  SSL_CTX_set_default_read_buffer_len(raw, kReadAheadBytes);
   if (auto loaded = LoadIdentity(raw, options); !loaded) return Fail(loaded.error());
   if (options.ca_file.empty()) {
     if (options.require_client_cert) {

@@ -22,9 +22,16 @@ constexpr size_t kBatchBytes = 128 * kKiB;
 // Bounds the time that one stream takes in a turn of the loop.
 constexpr int kBatchesPerSend = 16;
 constexpr int kRecordsPerReceive = 256;
+// Lets one system call read several records. A buffer is made for each read, and one so large is slow to get.
+constexpr size_t kReadAheadBytes = 64 * kKiB;
 // Records with no data in them: a handshake has about ten, and a change of keys one.
 constexpr int kMostEmptyRecordsPerSecond = 64;
 constexpr const char* kFlooded = "the other end sends too many TLS records with no data";
+
+// Clearing touches kilobytes that are seldom in the processor's cache, even if there is no error.
+void ForgetErrors() {
+  if (ERR_peek_error() != 0) ERR_clear_error();
+}
 
 // A BIO that appends to `queue`, and so never has to be retried.
 BIO* NewQueueBio(OutputQueue& queue) {
@@ -71,7 +78,7 @@ class TlsTransport final : public Transport {
   }
 
   void Accept(bool require_cert, bool reads_ahead) {
-    if (!reads_ahead) SSL_set_default_read_buffer_len(ssl_.get(), SSL3_RT_MAX_PACKET_SIZE);
+    reads_ahead_ = reads_ahead;
     if (require_cert) SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
     SSL_set_accept_state(ssl_.get());
     screened_ = false;
@@ -81,7 +88,7 @@ class TlsTransport final : public Transport {
     SSL* ssl = ssl_.get();
     SSL_set_verify(ssl, SSL_VERIFY_PEER, nullptr);
     SSL_set_connect_state(ssl);
-    ERR_clear_error();
+    ForgetErrors();
     // An empty name would turn the check off.
     if (host.empty() || SSL_set1_host(ssl, host.c_str()) != 1) {
       end_ = Fail(Code::kInvalid, fmt::format("can't check a certificate for the host '{}'", host));
@@ -94,7 +101,7 @@ class TlsTransport final : public Transport {
     if (!screened_) Screen(socket);
     if (!screened_) return Awaits::kInput;
     if (!end_ && !writable()) {
-      ERR_clear_error();
+      ForgetErrors();
       NoteOutcome(SSL_do_handshake(ssl_.get()));
     }
     if (flooded_) end_ = Fail(Code::kInvalid, kFlooded);
@@ -113,7 +120,7 @@ class TlsTransport final : public Transport {
     SSL_set_read_ahead(ssl_.get(), into.size() > least_room() ? 1 : 0);
     for (int records = 1; !end_ && !filled_; ++records) {
       size_t got = 0;
-      ERR_clear_error();
+      ForgetErrors();
       if (!NoteOutcome(SSL_read_ex(ssl_.get(), into.data() + total, into.size() - total, &got))) break;
       total += got;
       empty_records_ = std::max(empty_records_ - 1, 0);
@@ -121,6 +128,8 @@ class TlsTransport final : public Transport {
       filled_ = total == into.size() || records == kRecordsPerReceive;
     }
     if (flooded_) end_ = Fail(Code::kInvalid, kFlooded);
+    const bool ample = reads_ahead_ && total >= least_room() / 2;
+    if (total > 0) SSL_set_default_read_buffer_len(ssl_.get(), ample ? kReadAheadBytes : 0);
     CountEvent();
     if (total > 0 || !end_) return Input{total};
     return end_->map([] { return Input{.ended = true}; });
@@ -131,7 +140,7 @@ class TlsTransport final : public Transport {
     for (int batch = 0; batch < kBatchesPerSend && has_output(output); ++batch) {
       while (writable() && !output.empty() && encrypted_.size() < kBatchBytes) {
         const std::string_view piece = output.front().substr(0, kBatchBytes);
-        ERR_clear_error();
+        ForgetErrors();
         if (SSL_write(ssl_.get(), piece.data(), static_cast<int>(piece.size())) <= 0) {
           end_ = Fail(Explain());
           return *end_;
@@ -234,6 +243,7 @@ class TlsTransport final : public Transport {
   std::optional<Result<>> end_;  // How the input ended. Reported after the bytes that came before.
   const char* event_ = nullptr;  // Yet to be counted.
   bool screened_ = true;
+  bool reads_ahead_ = true;
   bool filled_ = false;  // The last Receive ran out of room, or had its share of records.
   int empty_records_ = 0;
   std::optional<Instant> counted_since_;
