@@ -235,7 +235,8 @@ void Link::Tick() {
   const bool idle = std::exchange(requests_at_tick_, requests_) == requests_ && requests_ == replies_;
   idle_ticks_ = idle ? std::min(idle_ticks_ + 1, kTicksBeforeRest) : 0;
   if (idle) output_->Shrink();
-  if (far_ && idle_ticks_ < kTicksBeforeRest) {
+  // Otherwise a gateway that happens to be near the owners would hurry the flushes of all others.
+  if ((far_ || dear_) && idle_ticks_ < kTicksBeforeRest) {
     ++context_.far_links;
     const bool written = (flags_sent_ & link::kWrites) != 0;
     context_.far_links_written += written ? 1 : 0;

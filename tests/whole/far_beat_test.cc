@@ -98,6 +98,23 @@ TEST_F(LongFarBeat, IsKeptOnlyOnceAThirdOfTheOwnersAskForIt) {
   EXPECT_GE(TicksAtIt(500ms), 9U);
 }
 
+TEST_F(LongFarBeat, IsFollowedByAGatewayThatIsNearItsOwners) {
+  PutHostsApart();
+  Starve(8);
+  GatewayHost near(cluster);
+  PlainClient near_app(cluster, near);
+  Stream(7s, [&] {
+    for (int i = 0; i < kWritesInStep / 2; ++i) near_app.Send({"SET", "near" + std::to_string(sent++ % 1000), "v"});
+  });
+  EXPECT_GT(near.counter("gateway.ticks_at_long_beat"), 9U);
+}
+
+TEST_F(LongFarBeat, IsNotAskedForWhereAllGatewaysAreNear) {
+  Starve(8);
+  EXPECT_EQ(TicksAtIt(7s), 0U);
+  EXPECT_GT(world.counter("write.seconds_of_dear_packets"), 0U);
+}
+
 TEST_F(FarBeat, DoesNotHoldUpAClientThatWaitsForEachReply) {
   PutHostsApart();
   WarmUp();

@@ -152,7 +152,9 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
 
   void SetListener(WriteListener* listener) override { outcomes_.SetListener(listener); }
   bool keeps_beat() const override { return group_commit_.thin_stream(); }
-  Duration far_beat() const override { return packet_cost_.beat(); }
+  Duration far_beat() const override {
+    return group_commit_.rounds().live(node_.runtime.Now()) ? group_commit_.rounds().beat() : kFarBeat;
+  }
   bool accepting() const override {
     const bool room = budget_.accepting();
     was_full_ |= !room;
@@ -416,8 +418,8 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
   void EndPeriod() {
     traffic_.EndPeriod(kPeriod);
     packet_cost_.EndPeriod(node_.runtime.Now(), node_.runtime.LoopBusyTime() - node_.runtime.LoopUserTime());
-    group_commit_.rounds().set_beat(far_beat());
-    if (far_beat() == kLongFarBeat) node_.runtime.Count("write.seconds_of_dear_packets");
+    group_commit_.rounds().set_beat(packet_cost_.beat());
+    if (packet_cost_.beat() == kLongFarBeat) node_.runtime.Count("write.seconds_of_dear_packets");
   }
 
   void Tick() {
