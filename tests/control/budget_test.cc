@@ -39,6 +39,13 @@ class Pacing : public testing::Test {
   std::unique_ptr<Rig> rig;
 };
 
+// Until then, the loss of their owner would stop them all.
+TEST_F(Pacing, TheShardsOfALostStandbyGetAnotherAtOnce) {
+  Begin({.write = 12, .shards = 256, .zones = 3});
+  rig->Kill("write-1");
+  EXPECT_TRUE(rig->Await([this] { return Votes("write-1") == 0; }, 300ms));
+}
+
 TEST_F(Pacing, TwoStandbysShareTheShardsOfADeadOwnerAtOnce) {
   for (const char* name : {"write-1", "write-2", "write-3"}) {
     SCOPED_TRACE(name);

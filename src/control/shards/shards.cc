@@ -505,6 +505,12 @@ void Shards::Charge(ShardId id, const Placement& next, Priority priority) {
     change.log_bytes = runtime_.Chaos("control.long_turn") ? kGiB : shard.serving()->debt_bytes;
     change.moves_log = next.owner() != active.owner() || !std::ranges::all_of(next.members, follows) ||
                        !std::ranges::all_of(next.backups, follows);
+    // The loss of an owner's one standby leaves all its shards one fault from stopping. A backup sends their logs, so
+    // they take no turn on the owner. See journal/heirs-fetch-the-log.md.
+    const auto lost_standby = [this](const Process& member) {
+      return model_.Of(member.node).role == Role::kWrite && !model_.Runs(member);
+    };
+    if (model_.one_standby() && std::ranges::any_of(active.members, lost_standby)) change.log_bytes = 0;
   }
   shard.turn_ends = budget_.Spend(change, runtime_.Now());
 }
