@@ -44,6 +44,18 @@ TEST_F(Beat, SoDoesOneWhoseLinksAreLong) {
   EXPECT_LE(SyncsAt(SyncPace::kStream), 2 * (kBeats + 10));
 }
 
+// Such owners flush when their gateways' rounds are in.
+TEST_F(Beat, SoDoesOneOnLongLinksThatKeepsNoSteadyBeat) {
+  world.SlowLink(host('a'), host('b'), {.delay = 2ms});
+  SyncsAt(SyncPace::kStream);
+  const uint64_t before = world.counter("log.syncs");
+  for (uint64_t i = 0; i < kBeats; ++i, world.RunFor((3 + i % 2 * 2) * kFlushBeat)) {
+    node('a').logs.AtPace(SyncPace::kStream, [this] { node('a').logs.AppendWrites(0, "w", false, {}); });
+    node('b').logs.AtPace(SyncPace::kStream, [this] { node('b').logs.AppendWrites(1, "w", false, {}); });
+  }
+  EXPECT_LE(world.counter("log.syncs") - before, 2 * (kBeats + 10));
+}
+
 TEST_F(Beat, AFlushThatComesLateInItsBeatDoesNotWaitForThoseOfTheNext) {
   const auto flush = [this](char owner, ShardId shard) {
     node(owner).logs.AtPace(SyncPace::kStream, [&] { node(owner).logs.AppendWrites(shard, "w", false, {}); });

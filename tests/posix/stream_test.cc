@@ -1,3 +1,5 @@
+#include <thread>
+
 #include "base/codec.h"
 #include "posix/authority.h"
 #include "runtime/schedule.h"
@@ -47,6 +49,36 @@ TEST_P(Streams, KnowTheirLeastRoundTripOnceTheyAreOpen) {
   accepted_->SetHandler(&handler);
   EXPECT_TRUE(Until([&] { return client_.stream->least_round_trip() > 0ms; }));
   EXPECT_LT(client_.stream->least_round_trip(), 1s);
+  accepted_.reset();
+}
+
+TEST_P(Streams, ALongRoundSaysThatMoreOfItFollows) {
+  const Probe other(runtime_->network().Connect(server_.address));
+  ASSERT_TRUE(Until([&] { return server_.streams.size() == 2; }));
+  const std::unique_ptr<Stream> second = std::move(server_.streams.back());
+  std::vector<bool> more_follows;
+  Handler handler;
+  handler.on_input = [&](const Bytes& input) {
+    std::this_thread::sleep_for(2ms);
+    runtime_->Post([&] { more_follows.push_back(runtime_->CurrentTurn().mid_round); });
+    return input.size();
+  };
+  const auto exchange = [&] {
+    more_follows.clear();
+    client_.stream->Write("x");
+    other.stream->Write("x");
+    return Until([&] { return more_follows.size() == 2; });
+  };
+  for (Stream* stream : {accepted_.get(), second.get()}) {
+    stream->SetHandler(&handler);
+    stream->Trust();
+  }
+  ASSERT_TRUE(exchange());
+  EXPECT_THAT(more_follows, testing::ElementsAre(false, false));
+  for (Stream* stream : {accepted_.get(), second.get()}) stream->ReadAtBeats(1h, kFarBeat);
+  // On a busy machine a beat may fall between the two arrivals.
+  for (int tries = 0; tries < 100 && !more_follows.front(); ++tries) ASSERT_TRUE(exchange());
+  EXPECT_THAT(more_follows, testing::ElementsAre(true, false));
   accepted_.reset();
 }
 

@@ -15,9 +15,9 @@ TEST(FarRounds, ARoundIsInOnceNothingHasArrivedForAMoment) {
   FarRounds rounds;
   EXPECT_FALSE(rounds.live(kStart));
   rounds.OnArrival(kStart);
-  EXPECT_EQ(rounds.Due(kStart), kStart + 1ms);
-  rounds.OnArrival(kStart + 700us);
-  EXPECT_EQ(rounds.Due(kStart), kStart + 1700us);
+  EXPECT_EQ(rounds.Due(kStart), kStart + 400us);
+  rounds.OnArrival(kStart + 300us);
+  EXPECT_EQ(rounds.Due(kStart), kStart + 700us);
   EXPECT_TRUE(rounds.live(kStart + 2 * kFarBeat));
   EXPECT_FALSE(rounds.live(kStart + 1s));
 }
@@ -28,7 +28,16 @@ TEST(FarRounds, ItWaitsForItsLookupsButLessThanABeat) {
   FarRounds::Hold lookup = rounds.HoldForLookup();
   EXPECT_EQ(rounds.Due(kStart), kStart + 6ms);
   lookup.reset();
-  EXPECT_EQ(rounds.Due(kStart), kStart + 1ms);
+  EXPECT_EQ(rounds.Due(kStart), kStart + 400us);
+}
+
+TEST(FarRounds, ItsLookupsLeaveOnceItsWritesHaveArrivedOrInTimeForTheFlush) {
+  FarRounds rounds;
+  rounds.set_beat(kLongFarBeat);
+  rounds.OnArrival(kStart + 1ms);
+  EXPECT_EQ(rounds.LookupsDue(kStart), kStart + 3ms);
+  rounds.OnArrival(kStart + 2900us);
+  EXPECT_EQ(rounds.LookupsDue(kStart), kStart + 4ms);
 }
 
 TEST(FarRounds, WritesThatNeverPauseWaitLessThanABeat) {

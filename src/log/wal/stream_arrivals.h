@@ -27,6 +27,10 @@ class StreamArrivals {
     });
   }
 
+  bool AnyBut(NodeId owner) const {
+    return std::ranges::any_of(streams_, [owner](const Stream& stream) { return stream.owner != owner; });
+  }
+
  private:
   static constexpr Duration kForgottenAfter = 8 * kFlushBeat;
 

@@ -96,7 +96,7 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
         advance_(node.runtime, [this] { AdvanceQueues(); }),
         ticker_(node.runtime, kTick, [this] { Tick(); }),
         period_(node.runtime, kPeriod, [this] { EndPeriod(); }) {
-    context_.reads.SetGathering({.due = [this](Instant began) { return began + far_beat() / 8; },
+    context_.reads.SetGathering({.due = [this](Instant began) { return group_commit_.rounds().LookupsDue(began); },
                                  .begin_reads = [this] { return unhurried_.BeginFirstKeys(); }});
     node.peers.Serve<LogTime>(life_.Bind([this](const Process&, const LogTime& ask, Responder<LogTime> respond) {
       if (OwnedShard* owned = Route(ask.shard)) return owned->LogTime(ask.deadlines(), std::move(respond));

@@ -27,10 +27,12 @@ class FarRounds {
   bool live(Instant now) const { return arrived_ > now - kBeatsRemembered * beat_; }
   Hold HoldForLookup() const { return lookups_; }
 
+  // For the lookups that have waited for company since `began`.
+  Instant LookupsDue(Instant began) const { return std::min(arrived_ + lull(), began + 2 * lull()); }
   // For the writes that have waited since `began`. It is less than a beat later, whatever is still missing.
   Instant Due(Instant began) const {
     const Instant latest = began + spacing();
-    return lookups_.use_count() > 1 ? latest : std::min(std::max(arrived_ + beat_ / 8, affordable_at_), latest);
+    return lookups_.use_count() > 1 ? latest : std::min(std::max(arrived_ + lull(), affordable_at_), latest);
   }
   // A second flush may follow at once. But writes that keep trickling in get only four in three beats.
   void OnFlush(Instant now) { affordable_at_ = std::clamp(affordable_at_ + spacing(), now, now + spacing()); }
@@ -38,6 +40,8 @@ class FarRounds {
  private:
   static constexpr int kBeatsRemembered = 4;
 
+  // Every pipeline waits this long, so it is short unless packets are dear.
+  Duration lull() const { return beat_ > kFarBeat ? beat_ / 8 : 400us; }
   Duration spacing() const { return beat_ * 3 / 4; }
 
   Duration beat_ = kFarBeat;
