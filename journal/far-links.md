@@ -2,6 +2,9 @@
 
 Area: speed. Kind: decision. State: current.
 
+Owners now [flush when a round is in](flush-when-the-round-is-in.md), and the beat [may be 16 ms](beat-by-the-cost-of-packets.md).
+That replaces the second and third points of the rule.
+
 **Result.** A stream over many far owners now keeps a beat of 8 ms from the gateway to the replies. That saves a seventh
 of the owners' packets and a quarter of the gateways', but only about 3% of the CPU. **The goal of 10 µs a write is
 missed, and fewer packets can't reach it.** The trials also found that the load generator itself overloaded gateways

@@ -20,6 +20,8 @@ one turn of the loop, and the unhurried reads made their own at the flush.
 
 Other lookups and reads wait for nothing.
 
+The wait has since become [the round's lull](flush-when-the-round-is-in.md#the-rules).
+
 ## What it gains by itself
 
 The setting is that of [the rule for streams](streams-by-rate.md#what-it-gains-by-itself), with 12 owners at 12,000 writes a second, and
