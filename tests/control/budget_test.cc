@@ -41,7 +41,7 @@ class Pacing : public testing::Test {
 
 // Until then, the loss of their owner would stop them all.
 TEST_F(Pacing, TheShardsOfALostStandbyGetAnotherAtOnce) {
-  Begin({.write = 12, .shards = 256, .zones = 3});
+  Begin({.write = 12, .merge = 3, .backup = 6, .shards = 256, .zones = 3});
   rig->Kill("write-1");
   EXPECT_TRUE(rig->Await([this] { return Votes("write-1") == 0; }, 300ms));
 }
