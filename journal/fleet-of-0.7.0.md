@@ -13,3 +13,8 @@ the packets, and how much with the wake-ups?
 
 The rig shows far fewer packets. Do they give less CPU and a shorter tail, with 0.6.0 and the new code taking turns on the
 same machines? Does the long beat switch on by itself there, and what do rests add to it?
+
+## The question for run 5
+
+Trial 2 had a quarter of the width, and four times too many gateways for its load. What do a write's CPU and a pipeline's
+tail come to at the full size, with 48 owners and 2 billion keys? And does one standby for each owner bear run 4's faults there?
