@@ -1,0 +1,3 @@
+# Making a wide cluster's cost follow its load
+
+Area: speed. Kind: decision. State: current.
