@@ -52,6 +52,4 @@ lanes, so that ends by itself. It was left alone, and a bystander's wait beside 
 **What remains.** A connection that sends only versioned writes asks no question, so each of its writes still tries the filter
 of every doubt. With 256 connections that was an eighth of the gateway's time.
 
-**A lead, reasoned and not run.** The doubt of a call with over 512 marks holds back only guarded writes. If its client's
-hang-up is hidden behind unsent input, the versioned writes at the start of its repeat pass, though the call may have gone on
-to clear their versions.
+The doubt of a call with over 512 marks held back only guarded writes. That was [QR7](bugs/QR7-a-versioned-write-passed-a-long-calls-doubt.md).

@@ -737,6 +737,9 @@ Many of these pages end with a narrower case that is left.
 | QR2 | [A first write waited for an idle connection](QR2-a-first-write-waited-for-an-idle-connection.md) |
 | QR4 | [Late refusals renewed the quarantine](QR4-late-refusals-renewed-the-quarantine.md) |
 | QR5 | [A second loss forgets the first](QR5-a-second-loss-forgets-the-first.md) |
+| QR7 | [A versioned write passed the doubt of a long call](QR7-a-versioned-write-passed-a-long-calls-doubt.md) |
+| QR8 | [A lost `MULTI` hid that a repeat was refused](QR8-a-lost-multi-hid-a-refused-repeat.md) |
+| QR9 | [A slow repeat got to its lost writes too late](QR9-a-slow-repeat-got-to-its-lost-writes-too-late.md) |
 | RL7 | [A connection that was being handed over was in no list](RL7-a-connection-in-transit-was-in-no-list.md) |
 | STV1 | [A starved cluster serves less than with 0.6.0](STV1-a-starved-cluster-serves-less-than-before.md) |
 | REC4 | [Two reloads, or a revocation, widened a quarantine to all users](REC4-reloads-widened-a-quarantine-to-all-users.md) |

@@ -182,7 +182,11 @@ void ConnectionTracker::OnInput(uint64_t bytes, bool at_rest, Duration waited) {
   if (seam == Seam::kSameCall) return;
   // Over a thin link, a repeat is refused faster than it arrives.
   const bool goes_on = (follows_piece || Pipelines()) && rest < kStalledAfter;
-  if (local_ || !goes_on || attempt_.refused <= attempt_.admitted) attempt_ = {now};
+  if (!local_ && goes_on && attempt_.refused == 0) {
+    attempt_ = {.began = now, .lead_in = attempt_.lead_in};
+  } else if (local_ || !goes_on || attempt_.refused <= attempt_.admitted) {
+    attempt_ = {now};
+  }
   first_call_ &= now < first_call_until_ || (follows_piece && goes_on && attempt_.refused > 0);
   call_began_at_ = now;
   cancels_until_ = now < old_input_until_ ? Instant() : now + kCancelsWithin - waited - context_.Lag(kLinkTick);
@@ -197,7 +201,8 @@ bool ConnectionTracker::PutsOffRefusal(bool lenient) const {
 }
 
 void ConnectionTracker::OnRefused(Knowledge knowledge) {
-  ++attempt_.refused;
+  if (attempt_.refused++ == 0) attempt_.admitted = 0;
+  has_gaps_ |= Pipelines();
   // A refusal takes no time, so the rest of its call may still be on its way.
   first_call_until_ = std::min(first_call_until_, context_.now + kStalledAfter);
   if (!refusal_) refusal_ = Refusal{context_.now, requests_.taken() + 1, knowledge};
@@ -205,8 +210,10 @@ void ConnectionTracker::OnRefused(Knowledge knowledge) {
 }
 
 // A small call is repeated well within its fence. And refusals make programs cancel such calls, which would keep it up.
-void ConnectionTracker::OnTakenForRepeat(Instant until) {
-  if (Pipelines()) requests_.written().OnRefused({std::min(context_.now, until), context_.now, requests_.taken() + 1});
+void ConnectionTracker::OnTakenForRepeat(Instant until, bool lenient) {
+  ++attempt_.repeated;
+  if (Pipelines() && !lenient)
+    requests_.written().OnRefused({std::min(context_.now, until), context_.now, requests_.taken() + 1});
 }
 
 std::optional<uint64_t> ConnectionTracker::RepliesRead() const {
@@ -413,7 +420,8 @@ void ConnectionTracker::KeepDoubt(bool has_input, uint64_t question) {
   if (std::exchange(doubted_.orders, requests_.taken()) != requests_.taken()) {
     doubted_.exact &= exact;
     const LostWrites writes =
-        doubted_.exact ? requests_.Lost(/*held=*/true, doubted_.marks) : LostWrites{.slots = {kSlotCount}};
+        doubted_.exact ? requests_.Lost(/*held=*/true, doubted_.marks)
+                       : LostWrites{.slots = {kSlotCount}, .versioned_too = requests_.written().has_versioned()};
     doubted_.marks = requests_.written().end();
     quarantine_.Widen(*doubt_, writes, context_.now);
   }
@@ -472,7 +480,8 @@ void ConnectionTracker::Fence(bool writes, bool in_order) {
   if (stake_ == Stake::kNothing || (stake_ == Stake::kWrites && !writes)) return;
   Remains remains = Describe();
   if (std::exchange(stake_, Stake::kWrites) == Stake::kWrites) remains.unfinished = {};
-  const LostWrites lost = writes ? requests_.Lost(/*held=*/false) : LostWrites();
+  LostWrites lost = writes ? requests_.Lost(/*held=*/false) : LostWrites();
+  lost.has_gaps = has_gaps_;
   if (writes) ReviveFences();
   const SenderQuarantine::Ending ending = cancelled_ || in_order ? kLenient : hung_up() ? kHungUp : kCutOff;
   if (quarantine_.Raise(remains, lost, context_.now, ending)) context_.runtime.Count("gateway.sender_fenced");
@@ -496,7 +505,11 @@ void ConnectionTracker::Export(ConnectionState& state) {
                       .admitted = attempt_.admitted,
                       .refused = attempt_.refused,
                       .first_call = first_call_,
-                      .first_call_until = first_call_until_.time_since_epoch()};
+                      .first_call_until = first_call_until_.time_since_epoch(),
+                      .lead_in_began_at = attempt_.lead_in.began.time_since_epoch(),
+                      .lead_in_admitted = attempt_.lead_in.admitted,
+                      .has_gaps = has_gaps_,
+                      .repeated = attempt_.repeated};
   requests_.written().Export(*state.trail);
 }
 
@@ -514,7 +527,12 @@ void ConnectionTracker::Follow(const Trail& trail) {
   moved_at_ = Instant(trail.moved_at);
   input_at_ = Instant(trail.input_at);
   pause_ended_at_ = Instant(trail.pause_ended_at);
-  attempt_ = {Instant(trail.attempt_began_at), trail.admitted, trail.refused};
+  attempt_ = {Instant(trail.attempt_began_at),
+              trail.admitted,
+              trail.refused,
+              trail.repeated,
+              {Instant(trail.lead_in_began_at), trail.lead_in_admitted}};
+  has_gaps_ = trail.has_gaps;
   first_call_ = trail.first_call;
   first_call_until_ = Instant(trail.first_call_until);
 }

@@ -61,8 +61,7 @@ void QuarantineCheck::OnTurnedAway(const Write& write, Verdict verdict) {
   const bool continues = verdict == Verdict::kMayContinue;
   context_.runtime.Count(crash ? "gateway.write_refused_after_crash" : "gateway.repeat_refused");
   if (blamed_ != nullptr) quarantine_.OnRefused(*blamed_, context_.now);
-  if (blamed_ != nullptr && blamed_->kind == Kind::kWrote && !quarantine_.IsLenient(*blamed_))
-    connection_tracker_.OnTakenForRepeat(blamed_->until);
+  if (repeats_ != nullptr) connection_tracker_.OnTakenForRepeat(repeats_->until, quarantine_.IsLenient(*repeats_));
   if (write.keyless()) {
     // It may be only a heartbeat, and so tells the program nothing about its transactions with keys.
     if (continues && !std::exchange(keyless_warned_, true)) blamed_->OnWarned(/*keyless=*/true);
@@ -112,7 +111,7 @@ bool QuarantineCheck::AwaitsHangUps() {
 }
 
 Verdict QuarantineCheck::Decide(const Write& write) {
-  blamed_ = nullptr;
+  blamed_ = repeats_ = nullptr;
   if (context_.shared.crash_undecided) return Verdict::kWait;
   const bool writes = !write.only_reads();
   if (writes && connection_tracker_.deserted()) return Verdict::kDeserted;
@@ -131,6 +130,7 @@ Verdict QuarantineCheck::Decide(const Write& write) {
     Verdict worst = of_crash;
     for (SenderQuarantine::Fence* fence : near_) {
       const Verdict verdict = Meet(*fence, write, now);
+      if (verdict == Verdict::kMayRepeat && (repeats_ == nullptr || quarantine_.IsLenient(*repeats_))) repeats_ = fence;
       if (verdict <= worst) continue;
       worst = verdict;
       blamed_ = fence;
@@ -154,14 +154,30 @@ void QuarantineCheck::Sift(Instant now) {
   });
 }
 
-// An attempt that began under it is no repeat once it has had more refusals than writes were lost, or once far more of
+bool QuarantineCheck::CoversCall(Instant raised, Instant until, Instant now) const {
+  return now < until || CoversAttempt(connection_tracker_.attempt().began, raised, until, now, UINT64_MAX);
+}
+
+// An attempt that began under it is no repeat once it has repeated more writes than were lost, or once far more of
 // its writes have passed than the lost call can have held back.
-bool QuarantineCheck::CoversCall(Instant raised, Instant until, Instant now, uint64_t lost_writes) const {
-  if (now < until) return true;
-  const auto& [began, admitted, refused] = connection_tracker_.attempt();
+bool QuarantineCheck::CoversAttempt(Instant began, Instant raised, Instant until, Instant now,
+                                    uint64_t lost_writes) const {
+  const ConnectionTracker::Attempt& attempt = connection_tracker_.attempt();
   return began >= raised - SenderQuarantine::kLongestWait && began < until &&
-         now < until + SenderQuarantine::kLongestCall && refused < lost_writes &&
-         admitted <= refused + resp::kMaxCommandsInFlight;
+         now < until + SenderQuarantine::kLongestCall && attempt.repeated < lost_writes &&
+         attempt.admitted <= attempt.refused + resp::kMaxCommandsInFlight;
+}
+
+// A repeat may take long to get to the first write that ran. What comes before that is no guarded write, unless the
+// lost call was refused in part.
+bool QuarantineCheck::CoversRepeat(const SenderQuarantine::Fence& fence, Instant now) const {
+  if (now < fence.until.load()) return true;
+  const auto covers = [&](Instant began) {
+    return CoversAttempt(began, fence.raised, fence.until, now, quarantine_.CountOf(fence));
+  };
+  const ConnectionTracker::Attempt& attempt = connection_tracker_.attempt();
+  const uint64_t most = quarantine_.HasGaps(fence) ? resp::kMaxCommandsInFlight : 0;
+  return covers(attempt.began) || (attempt.lead_in.admitted <= most && covers(attempt.lead_in.began));
 }
 
 bool QuarantineCheck::CoversConnection(Instant raised, Instant until, Instant now, bool however_late) const {
@@ -189,7 +205,7 @@ bool QuarantineCheck::Matters(const SenderQuarantine::Fence& fence, Instant now)
   if (kind == Kind::kNone || !fence.MayBeOf(connection_tracker_.sender())) return false;
   if (kind != Kind::kWatched && !connection_tracker_.in_first_call() && quarantine_.IsLenient(fence)) return false;
   if (kind == Kind::kDoubt) return fence.client != connection_tracker_.client() && now < fence.until.load();
-  if (kind == Kind::kWrote) return CoversCall(fence.raised, fence.until, now, quarantine_.CountOf(fence));
+  if (kind == Kind::kWrote) return CoversRepeat(fence, now);
   return MayContinue(fence, now, fence.unwarned > 0 || &fence == warned_by_);
 }
 

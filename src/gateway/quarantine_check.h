@@ -95,7 +95,9 @@ class QuarantineCheck {
   Verdict MeetLostWatch(const SenderQuarantine::Fence& fence, const Write& write, Instant now) const;
   bool MayRepeat(const SenderQuarantine::Fence& fence, const Write& write) const;
   // Whether a fence that stood between these times holds for the present call, or for the connection.
-  bool CoversCall(Instant raised, Instant until, Instant now, uint64_t lost_writes = UINT64_MAX) const;
+  bool CoversCall(Instant raised, Instant until, Instant now) const;
+  bool CoversAttempt(Instant began, Instant raised, Instant until, Instant now, uint64_t lost_writes) const;
+  bool CoversRepeat(const SenderQuarantine::Fence& fence, Instant now) const;
   bool CoversConnection(Instant raised, Instant until, Instant now, bool however_late = false) const;
 
   Context& context_;
@@ -116,6 +118,7 @@ class QuarantineCheck {
   std::vector<SenderQuarantine::Fence*> near_;      // Those that may matter, as of that version.
   std::vector<SenderQuarantine::Fence*> answered_;  // Doubts that have left those until the next look.
   SenderQuarantine::Fence* blamed_ = nullptr;       // For the last verdict.
+  SenderQuarantine::Fence* repeats_ = nullptr;      // One that has its mark, whichever is blamed. Strict if any is.
   SenderQuarantine::Fence* warned_by_ = nullptr;  // It counts this connection once, and holds to the end of that call.
   bool keyless_warned_ = false;
   const Write* waiting_ = nullptr;

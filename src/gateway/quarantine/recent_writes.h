@@ -19,6 +19,7 @@ struct LostWrites {
   std::vector<Mark> marks;
   std::vector<Slot> slots;     // Any guarded write to these may be one. kSlotCount stands for all.
   bool versioned_too = false;  // So may any other.
+  bool has_gaps = false;       // A pipeline of the connection was refused in part, so its repeat may run that part.
 };
 
 // The writes that a repeat of one connection's unfinished call may have. Orders are known by their count.
@@ -37,6 +38,10 @@ class RecentWrites {
   // Versioned writes alone can be repeated with no harm.
   bool has_guarded() const {
     return guarded_pending_ > 0 || guarded_end_ > first_ || (coarse_ && coarse_->has_guarded) || refusals_;
+  }
+  // It may count one that was given up unsent.
+  bool has_versioned() const {
+    return pending_.size() > guarded_pending_ || versioned_end_ > first_ || (coarse_ && coarse_->versioned.any());
   }
   size_t size() const { return answered_.size() + pending_.size(); }
   size_t bytes() const { return answered_.size() * sizeof(Mark); }
@@ -109,7 +114,7 @@ class RecentWrites {
 
   void Append(Mark mark) {
     answered_.push_back(mark);
-    if (mark.guarded()) guarded_end_ = end();
+    (mark.guarded() ? guarded_end_ : versioned_end_) = end();
   }
   void DropUpTo(uint64_t end);
   void ForgetRefusalsBefore(Instant time);
@@ -122,6 +127,7 @@ class RecentWrites {
   std::deque<Mark> answered_;
   uint64_t first_ = 0;        // So many have been dropped.
   uint64_t guarded_end_ = 0;  // Behind the last guarded one.
+  uint64_t versioned_end_ = 0;
   Ring<Age> ages_;
   uint64_t answered_orders_ = 0;
   std::optional<Refusals> refusals_;

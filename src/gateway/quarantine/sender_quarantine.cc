@@ -146,6 +146,11 @@ bool SenderQuarantine::IsLenient(const Fence& fence) const {
   return detail != nullptr && detail->lenient;
 }
 
+bool SenderQuarantine::HasGaps(const Fence& fence) const {
+  const Detail* detail = DetailOf(fence);
+  return detail != nullptr && detail->has_gaps;
+}
+
 void SenderQuarantine::Widen(Fence& fence, const LostWrites& lost, Instant now) {
   if (Detail* detail = DetailOf(fence)) {
     constexpr size_t kAhead = 8;
@@ -157,6 +162,7 @@ void SenderQuarantine::Widen(Fence& fence, const LostWrites& lost, Instant now) 
     const auto lives = [this, time = TimeAt(now)](uint32_t owner) { return Lives(owner, time); };
     const MarkTable::Owner owner = OwnerOf(fence, *detail);
     for (const Slot slot : lost.slots) make_whole(slot, lost.versioned_too);
+    if (lost.has_gaps) detail->has_gaps = true;
     uint64_t known = 0;
     for (size_t i = 0; i < lost.marks.size(); ++i) {
       const Mark mark = lost.marks[i];
@@ -360,7 +366,7 @@ SenderQuarantine::Fence* SenderQuarantine::Claim(Kind kind, const Sender& sender
     detail.whole.Clear();
     for (std::atomic<uint64_t>& word : detail.filter.words) word.store(0, std::memory_order_relaxed);
     detail.count = 0;
-    detail.versioned_too = false;
+    detail.versioned_too = detail.has_gaps = false;
     detail.lenient = lenient;
     detail.refused_at = Instant();
     fence.client = detail.client = client;

@@ -110,7 +110,8 @@ class SenderQuarantine {
     MarkFilter filter;                // Of its marks in the MarkTable.
     std::atomic<bool> versioned_too;  // As in LostWrites.
     std::atomic<bool> lenient;
-    std::array<char, 10> unused;
+    std::atomic<bool> has_gaps;  // As in LostWrites.
+    std::array<char, 9> unused;
     std::array<std::atomic<char>, 64> name;  // As in Remains.
   };
 
@@ -149,6 +150,7 @@ class SenderQuarantine {
   // At least as many as the writes that it stands for.
   uint64_t CountOf(const Fence& fence) const;
   bool IsLenient(const Fence& fence) const;
+  bool HasGaps(const Fence& fence) const;
   void OnRefused(const Fence& fence, Instant now);
 
   // Counts a watch or a MULTI at another slot, or none.
