@@ -82,3 +82,39 @@ A model that had written none of these changes read them.
 | The second stop of `AnOperatorMayVouch*` was of the processes alone. | Slightly weaker, and now mended. A kill keeps unsynced writes, so it no longer showed that the end of the wait is durable. All machines but one lose power again. |
 | The rollback's two "prolonged" keys have a deadline of their own. | As strict. They still must come back, now with an exact deadline. The old case, a key with none, is "shortened" and the sliding key of the new test. |
 | Five tests of imports remove a checkpoint before they repeat. | As strict. The two sweeps assert that no failure is only a refusal for a checkpoint. The other three still match their own errors, and their repeats must succeed. |
+
+## Edits for one standby, the far beat and the gateway's fixes
+
+A model that had written none of these changes read them.
+
+| Edit | Verdict |
+|---|---|
+| The stop's test, `GatewayLostCalls` and `test_backlogs.py`, as above. | Stricter. |
+| The checker's excuses for a fenced write, and their tests. | Stricter, but for two excuses that the promises allow: a fence that begins anew, and a part of a transaction that is over 15 s old. |
+| `standbys_test.cc` was written anew. | Weaker, and now mended. The old test bounded an heir's gain for every owner, and the new one for six. `*WhicheverOwnerIsLost` has all. The test of an heir's zone did not look at its zone, and now does. |
+| `Capacity.EveryDutyFollowsItAndComesBack` lets a slow node have no votes. | Weaker, and now mended. That follows from one standby, but spread standbys still serve before the upgrade. The old bound holds for them again. |
+| `PeerCounts` and `Locality`. | Stricter. The same limits now count every standby, where eight counted as two. |
+| `Scale.TheFirstLayout*` has uneven machines. | The same assertions. Only so has the layout something to refine, which the fault must meet. |
+| `test_standbys.py` awaits a gathering, and not a spreading. | As strict, and from two releases. |
+| The checker of commits passes a first epoch that has only two records. | Wider than its reason, and now mended. It also passed an heir that dropped the second. The later epoch must now begin the log anew. `Creation` passes with 18 shifts of the seed. |
+| `FarBeat.IsKeptByAThinStream` compares far beats with flushes. | Weaker, and now mended. Nothing bounded the flushes, and the old bound holds. |
+| The other tests of the far beat, and of `FarRounds`. | As strict under the new rules. Readers pause unevenly since a steady pause now means a loop, which has its own test. |
+| `LetsAStallDelayOnlyItsFirstWrites` allows 37 ms and six slow writes, for 35 ms and three. | **Looser**, in the commit that changed the hedge. The old limits fail at about 50 of 300 shifts, with at most 35.4 ms and five. We did not run those shifts before that commit, and left it. |
+| `AHeavyStreamLeavesTheSpareMemberLittleToCatchUp` allows a beat more. | **Looser** by the records of one hedge, which the spare member already has. We read it, and left it. |
+| `AnOperatorMayVouch*` cuts the power of all machines but one. | As strict under the new rule. |
+| `ArchivePowerCut` has the small debt limit again. | Stricter. |
+
+### Trials of the gateway's fixes
+
+These found [QR7](bugs/QR7-a-versioned-write-passed-a-long-calls-doubt.md), [QR8](bugs/QR8-a-lost-multi-hid-a-refused-repeat.md)
+and [QR9](bugs/QR9-a-slow-repeat-got-to-its-lost-writes-too-late.md). The rest found nothing.
+
+| Trial | Result |
+|---|---|
+| Marks of 2 million similar commands, in 15 shapes | 272 to 489 collisions, where chance gives 466. The build already needed a processor with the CRC. |
+| 13 forms of `SET`, by a user who may only write, and one who is `versioned-only` | None read the value or passed the rule. |
+| A pipeline lost across a reload, from 0.6.0, to it, and within this release | All 700 repeats were refused, and ran after 11 s. |
+| Five stops under four threads of redis-py's pipelines | Every counter equalled its confirmed writes. |
+| Six threads of django-redis's counter, through two reloads and an outage | 27,527 different counts. The six calls in doubt ran once. |
+
+RL7's fix was only read.

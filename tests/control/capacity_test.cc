@@ -9,8 +9,9 @@ constexpr size_t kShards = 240;
 // Each node is on a machine of its own.
 class Capacity : public Planning {
  protected:
-  void BuildApart(unsigned each) {
+  void BuildApart(unsigned each, bool one_standby = true) {
     Reset(kShards);
+    fleet->AllowOneStandby(one_standby);
     for (const Role role : all_roles) {
       for (unsigned i = 0; i < each; ++i) Join(role);
     }
@@ -35,8 +36,8 @@ TEST_F(Capacity, EveryDutyFollowsItAndComesBack) {
                                    {Role::kWrite, Duty::kMember},
                                    {Role::kMerge, Duty::kMerger},
                                    {Role::kBackup, Duty::kBackup}}) {
-    for (const unsigned each : {5, 12}) {
-      BuildApart(each);
+    for (const auto& [each, one_standby] : {std::pair(5U, false), {12U, false}, {5U, true}, {12U, true}}) {
+      BuildApart(each, one_standby);
       const NodeId slow = Nth(role, 0);
       const double even = Has(slow, duty);
       for (const double capacity : {0.5, 0.25, 0.0, 0.125, 1.0}) {
@@ -45,7 +46,7 @@ TEST_F(Capacity, EveryDutyFollowsItAndComesBack) {
         Settle();
         const double share = even * each * capacity / (each - 1 + capacity);
         // A node stands by for whole owners, so a slow one may have none.
-        const bool spared = duty == Duty::kMember && capacity < 1 && Has(slow, duty) == 0;
+        const bool spared = one_standby && duty == Duty::kMember && capacity < 1 && Has(slow, duty) == 0;
         const double slack = capacity == 0 ? 0 : 1 + share * (duty == Duty::kMember ? 0.25 : 0.1);
         EXPECT_NEAR(Has(slow, duty), spared ? 0 : share, slack);
         EXPECT_EQ(Settle(), 0);

@@ -138,6 +138,13 @@ TEST_P(OneStandby, NoHeirGainsOverAQuarterAndFewShardsMoveAgain) {
   }
 }
 
+TEST_P(OneStandby, NoHeirGainsOverAQuarterWhicheverOwnerIsLost) {
+  for (unsigned lost = 0; lost < shape.writers; ++lost) {
+    Begin();
+    EXPECT_LE(FailOver({writers()[lost]->id()}), Quarter()) << lost;
+  }
+}
+
 TEST_P(OneStandby, NoHeirOfAMachineGainsOverAQuarter) {
   Begin();
   const MachineId machine = AnyWriter().process.machine;
@@ -179,6 +186,7 @@ TEST_P(OneStandby, HeirsComeFromTheOwnersZoneAndKeepTheOtherMembers) {
   for (const ShardId shard : owned) {
     const Placement& placement = *fleet->placement(shard);
     EXPECT_NE(placement.owner().machine, lost.process.machine);
+    EXPECT_EQ(placement.owner().zone, lost.process.zone);
     before[shard].members.front() = placement.owner();
     EXPECT_EQ(placement.members, before[shard].members);
   }

@@ -152,6 +152,8 @@ TEST_F(FarBeat, IsKeptByAThinStream) {
   const uint64_t far_beats = world.counter("write.far_beats");
   ThinStream(400ms);
   EXPECT_GT(world.counter("write.far_beats") - far_beats, (world.counter("write.flushes") - flushes) * 9 / 10);
+  const uint64_t beats = 8 * (400ms / kFarBeat);
+  EXPECT_LE(world.counter("write.flushes") - flushes, beats + beats / 10);
 }
 
 TEST_F(FarBeat, IsNotForLessThanAWriteForEachOwnerAndBeat) {

@@ -101,7 +101,7 @@ void CommitChecker::CheckSuccession(ShardId shard, const EpochLog& earlier, cons
   const Epoch epoch = earlier.opening->placement.epoch;
   const Opening& next = *later.opening;
   // A new shard whose log has only its open and active records has nothing to lose. No disk says yet that it has begun.
-  if (earlier.opening->index() == 1 && earlier.last_commit == 2) return;
+  if (earlier.opening->index() == 1 && earlier.last_commit == 2 && next.index() == 1) return;
   if (next.checkpoint.salvaged > epoch || earlier.last_commit <= next.checkpoint.covered) return;
   if (next.lineage.Includes(epoch, earlier.last_commit)) return;
   on_breach(fmt::format("{} committed, and epoch {} serves without it", RecordLabel(shard, epoch, earlier.last_commit),
