@@ -107,7 +107,8 @@ A model that had written none of these changes read them.
 ### Trials of the gateway's fixes
 
 These found [QR7](bugs/QR7-a-versioned-write-passed-a-long-calls-doubt.md), [QR8](bugs/QR8-a-lost-multi-hid-a-refused-repeat.md)
-and [QR9](bugs/QR9-a-slow-repeat-got-to-its-lost-writes-too-late.md). The rest found nothing.
+and [QR9](bugs/QR9-a-slow-repeat-got-to-its-lost-writes-too-late.md), and [CRQ1](bugs/CRQ1-a-second-loss-forgets-a-crash.md), which is open.
+The rest found nothing.
 
 | Trial | Result |
 |---|---|
@@ -117,4 +118,4 @@ and [QR9](bugs/QR9-a-slow-repeat-got-to-its-lost-writes-too-late.md). The rest f
 | Five stops under four threads of redis-py's pipelines | Every counter equalled its confirmed writes. |
 | Six threads of django-redis's counter, through two reloads and an outage | 27,527 different counts. The six calls in doubt ran once. |
 
-RL7's fix was only read.
+RL7's fix was read, and only its own tests were run.

@@ -14,5 +14,4 @@ it was a repeat only if a fence for writes was blamed, so its own loss revived n
 
 **Test.** `GatewaySlowRepeats.AThirdAttemptIsKnownThoughALostMultiRefusedTheSecond`.
 
-**A lead, reasoned and not run.** After a gateway's crash no fence has marks. So if a repeat outlasts the ten seconds and is
-lost too, its third attempt should run.
+The same after a gateway's crash is [CRQ1](CRQ1-a-second-loss-forgets-a-crash.md).

@@ -56,6 +56,7 @@ Each page says what was tried, or that nothing was. The [README](../../docs/know
 | ARC8 | [Bases crowd the log off the link](ARC8-bases-crowd-the-log-off-the-link.md) |
 | TOOL3 | [A busy stream starves a filtered one](TOOL3-a-busy-stream-starves-a-filtered-one.md) |
 | TOOL6 | [The feed shows gaps where the archive has no hole](TOOL6-the-feed-shows-gaps-where-the-archive-has-no-hole.md) |
+| CRQ1 | [A second loss forgets a crash](CRQ1-a-second-loss-forgets-a-crash.md) |
 
 ## Fixed in part
 

@@ -1,5 +1,6 @@
 """What a gateway still gets wrong."""
 
+import signal
 import socket
 import sys
 import time
@@ -90,6 +91,27 @@ print(batch(connect()))
 """)
     assert first == ":1"
     promised(second == ":2", "a batch was refused though no connection was lost")
+
+
+@known("CRQ1", seconds=25)
+def test_a_long_repeat_that_is_lost_after_a_crash_does_not_run_the_third_time(tmp_path):
+    with Cluster(tmp_path / "cluster", **SHAPE) as cluster, by_hand(cluster) as gateway:
+        def call():
+            client = Client(gateway.address)
+            client.send("INCR visits\r\n" * 200)
+            return client
+
+        assert gateway.start()[0] == 0
+        assert call().line() == ":1"
+        gateway.end(signal.SIGKILL)
+        assert gateway.start()[0] == 0
+        repeat = call()
+        for _ in range(60):
+            repeat.send("GET visits\r\n" * 200)
+            time.sleep(0.2)
+        assert repeat.line().startswith("-UNCERTAIN")
+        repeat.close()
+        promised(call().line().startswith("-UNCERTAIN"), "one INCR counted twice")
 
 
 @known("QR6", seconds=15)
