@@ -74,7 +74,7 @@ We dealt twelve random events each to 300 random fleets: 3 to 30 write nodes, up
 In the 135 with five or more owners, three backups and 64 shards, an owner ended with 1.07 standbys, against 5.3 when spread. The fullest stood by for 1.77 owners on average, against 1.80, and there were 10% more moves in all.
 
 The simulator's random clusters had at most four write nodes, so none of its seeds reached this code. `WideFaultRun` and `tercet_sim --wide` have five to seven.
-Of over a thousand seeds one failed, 758, and no placement changed in it. Its audit found a deep file on one holder while status counted none. That was not traced.
+Of over a thousand seeds one failed, 758, and no placement changed in it. Its audit found a deep file on one holder while status counted none. [The audit was wrong](bugs/SEED1-the-audit-read-old-manifests.md).
 
 ## Existing clusters
 

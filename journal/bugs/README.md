@@ -150,6 +150,7 @@ Many of these pages end with a narrower case that is left.
 
 | Id | Page |
 |---|---|
+| SEED1 | [The simulator's audit read old manifests](SEED1-the-audit-read-old-manifests.md) |
 | AR1 | [After a leap of the clock, a past second gave a later state](AR1-a-leap-of-the-clock-gave-a-later-state.md) |
 | SA4 | [A second mixed shards from before and after the clocks were set back](SA4-a-second-mixed-two-times.md) |
 | UK2 | [Status named a second in an earlier hole](UK2-status-named-a-second-in-an-earlier-hole.md) |

@@ -72,6 +72,24 @@ TEST_F(ThreeHolders, EachDiskMayBeReplacedTheMomentThatStatusIsHealthy) {
   ExpectAllData();
 }
 
+class ManyShardsOnDisks : public Script {
+ protected:
+  ManyShardsOnDisks() : Script({.shards = 64, .settings = {.hand_off_after = 200ms, .direct_clients = true}}) {}
+};
+
+// The audits of status rest on this.
+TEST_F(ManyShardsOnDisks, ListTheirFilesWithinThreeSeconds) {
+  for (ShardId shard = 0; shard < 64; ++shard) Put(cluster.TagIn(shard), "v");
+  const auto handed_off = [&](ShardId shard) {
+    return !FilesOnDisk(cluster, cluster.MergerOf(cluster.TagIn(shard)), shard).empty();
+  };
+  for (ShardId shard = 0; shard < 64; ++shard) {
+    for (const Instant limit = world.Now() + 10s; !handed_off(shard); world.RunFor(50ms)) ASSERT_LT(world.Now(), limit);
+  }
+  world.RunFor(3s);
+  for (ShardId shard = 0; shard < 64; ++shard) EXPECT_FALSE(ListedFiles(cluster, shard).empty()) << shard;
+}
+
 TEST_F(ThreeHolders, OneThatHasJustDiedInSilenceIsNoCopy) {
   Fill();
   HandOver();

@@ -75,6 +75,19 @@ Result<Files> ReadFiles(Disk& disk) {
 
 }  // namespace
 
+// Each entry is a shard and a length, as varints, and a SavedManifest.
+std::vector<std::pair<ShardId, SavedManifest>> ParseBacklog(std::string_view backlog) {
+  std::vector<std::pair<ShardId, SavedManifest>> entries;
+  uint64_t number = 0;
+  uint64_t size = 0;
+  while (GetVarint(backlog, number) && GetVarint(backlog, size) && number < kSlotCount && size <= backlog.size()) {
+    if (auto saved = Parse(Bytes::Copy(backlog.substr(0, size))))
+      entries.emplace_back(static_cast<ShardId>(number), std::move(*saved));
+    backlog.remove_prefix(size);
+  }
+  return entries;
+}
+
 std::map<ShardId, SavedManifest> SavedManifests::Load() {
   const Result<Files> files = ReadFiles(runtime_.disk());
   if (!files) {
@@ -96,20 +109,13 @@ std::map<ShardId, SavedManifest> SavedManifests::Load() {
   return loaded;
 }
 
-// Each entry is a shard and a length, as varints, and a SavedManifest.
 void SavedManifests::LoadBacklog(const Result<Bytes>& file, std::map<ShardId, SavedManifest>& loaded) {
   if (!file) return ReportUnreadable(runtime_, "the backlog of saved manifests", file.error());
-  std::string_view rest = file->view();
   const auto age = [](const SavedManifest& saved) { return std::pair(saved.epoch, saved.manifest.version); };
-  uint64_t number = 0;
-  uint64_t size = 0;
-  while (GetVarint(rest, number) && GetVarint(rest, size) && number < kSlotCount && size <= rest.size()) {
-    const auto shard = static_cast<ShardId>(number);
-    const auto saved = Parse(Bytes::Copy(rest.substr(0, size)));
-    rest.remove_prefix(size);
-    if (!saved || (loaded.contains(shard) && age(loaded.at(shard)) >= age(*saved))) continue;
-    loaded.insert_or_assign(shard, *saved);
-    Set(shard, *saved);
+  for (const auto& [shard, saved] : ParseBacklog(file->view())) {
+    if (loaded.contains(shard) && age(loaded.at(shard)) >= age(saved)) continue;
+    loaded.insert_or_assign(shard, saved);
+    Set(shard, saved);
   }
 }
 

@@ -20,6 +20,9 @@ struct SavedManifest {
   bool was_whole = false;         // All the files of `manifest` were here. Release 0.4.0 does not say.
 };
 
+// The sound entries of the file that many shards' changes share.
+std::vector<std::pair<ShardId, SavedManifest>> ParseBacklog(std::string_view backlog);
+
 // A holder's copy of each shard's last manifest, in one small file each. It lets a restarted holder answer reads at
 // once, and a salvage that finds no log starts from it. It is written late and may be old or absent, so nothing is ever
 // deleted on its word, and the files that it names stay until a later one is on the disk.

@@ -112,13 +112,20 @@ std::set<FileId> FilesOnDisk(Cluster& cluster, const std::string& node, ShardId 
 
 Manifest NewestManifest(Cluster& cluster, ShardId shard) {
   deep::SavedManifest newest;
+  const auto consider = [&newest](const deep::SavedManifest& saved) {
+    if (std::tie(saved.epoch, saved.manifest.version) > std::tie(newest.epoch, newest.manifest.version)) newest = saved;
+  };
   for (const std::string& node : RunningHolders(cluster)) {
     sim::Drive copy(0);
     copy.Restore(cluster.host(node).drive().Save());
-    const auto saved = ReadSmallFile(copy, "manifests", std::to_string(shard), deep::SavedManifests::kFormatVersion)
-                           .and_then(Decode<deep::SavedManifest>);
-    if (saved && std::tie(saved->epoch, saved->manifest.version) > std::tie(newest.epoch, newest.manifest.version)) {
-      newest = *saved;
+    const auto read = [&copy](const std::string& name) {
+      return ReadSmallFile(copy, "manifests", name, deep::SavedManifests::kFormatVersion);
+    };
+    if (const auto saved = read(std::to_string(shard)).and_then(Decode<deep::SavedManifest>)) consider(*saved);
+    // A shard's own file may be many seconds older.
+    const Bytes backlog = read("backlog").value_or(Bytes());
+    for (const auto& [each, saved] : deep::ParseBacklog(backlog.view())) {
+      if (each == shard) consider(saved);
     }
   }
   return newest.manifest;
