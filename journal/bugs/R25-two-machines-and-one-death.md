@@ -41,3 +41,12 @@ loses its key. A short silence of etcd [does not count](O61-a-silent-etcd-cost-t
 **An attempt at that.** [A patch](../patches/one-side-goes-on.patch) keeps the leader's own epochs in the keepsakes, from which its successor inherits the assurance. A cluster then outlived the death of one machine together with the leader.
 But with etcd and the controller's folder back on one image, the machine that had been cut off went on too, and acknowledged writes read old. That took no salvage and no lost disk.
 The patch has both tests, and the second passes without it. `TwoMachines.ShowNoOldValueAfterAPlainSalvageThoughTheControllerIsOnAnOldImageToo` failed as well. So it trades a wait for a wrong answer, and is not used.
+
+## The same on three machines, with no witness
+
+Seed 5 of `FeedSeeds` once never became healthy, on a build whose timers differed a little. We first suspected the controller, which had rebuilt an empty etcd among blank nodes. The seals showed otherwise.
+The cluster had one node of each role. Its merge node was down when the last epoch began, so that epoch had two members and no witness. Then every machine lost power, etcd was wiped, and the backup's log was damaged.
+The owner vouched for its disk, but had restarted, and the leader was new. So nothing could rule out a successor that only the backup's disk and etcd had known. The shards waited for `--accept-loss`, and status said so.
+
+No rule was changed. To name the absent merge node as a witness would help here, but a proposal would then need its seal while it is down, or could not count on it. That was not tried.
+The random faults can still reach this case, and a test that demands health then fails. `ALogWithNoWitnessLosesADiskInABlackout`, in `tests/known`, shows it with an etcd that is whole. With the merge node up, a plain salvage frees the shard.

@@ -41,6 +41,28 @@ TEST_F(Known, ASecondMemberDiesBeforeTheFirstIsReplaced) {
   PromisedToServe();
 }
 
+class KnownWithTwoMembers : public Known {
+ protected:
+  KnownWithTwoMembers() : Known({.shards = 1, .writes = 1, .merges = 1, .backups = 1}) {}
+};
+
+// With its merge node down, an epoch of two members has no witness.
+TEST_F(KnownWithTwoMembers, ALogWithNoWitnessLosesADiskInABlackout) {
+  ASSERT_EQ(members.size(), 2U);
+  cluster.host("merge-1").Kill();
+  if (!Triggered()) Start("merge-1");
+  world.RunFor(5s);
+  Start(members[1]);
+  world.RunFor(5s);
+  for (const std::string& name : {members[0], std::string("control-1")}) cluster.host(name).CutPower();
+  Wipe(members[1]);
+  for (const std::string& name : cluster.Nodes()) Start(name);
+  Start("control-1");
+  world.RunFor(30s);
+  std::ignore = cluster.Salvage();
+  PromisedToServe();
+}
+
 class KnownInTwoZones : public Known {
  protected:
   KnownInTwoZones() : Known(OneShard(2, 0, 2)) {}

@@ -47,6 +47,11 @@ def test_a_shard_serves_though_a_second_member_dies_before_the_first_is_replaced
     simulate("ASecondMemberDiesBeforeTheFirstIsReplaced")
 
 
+@known("R25", seconds=1, strict=True)
+def test_a_plain_salvage_frees_a_log_with_no_witness_that_lost_a_disk_in_a_blackout():
+    simulate_with_control("ALogWithNoWitnessLosesADiskInABlackout")
+
+
 @known("H2", seconds=1, strict=True)
 def test_a_plain_salvage_frees_a_log_of_two_that_lost_the_zone_of_a_member_and_the_witness():
     simulate("TheZoneOfAMemberAndTheWitnessIsDestroyed")
