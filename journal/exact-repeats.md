@@ -33,7 +33,7 @@ not take a new `Detail` for its own, and add slots to it without marks.
 After ten seconds. But a repeat over a thin link may take longer than that, so an *attempt* that began under the fence
 stays under it. A busy innocent connection must not, so an attempt is ruled out once it has had more refusals than
 writes were lost, or 8,192 more writes passed than refused. Over a pause it continues only for a remote client, between
-large pieces, while most of its writes are refused, or [until the first is](bugs/QR9-a-slow-repeat-got-to-its-lost-writes-too-late.md).
+large pieces, while most of its writes are refused, [apart from those](bugs/QR10-a-slow-repeat-with-gaps-or-small-pieces.md) that the lost call never got out.
 These are still guesses.
 
 **Wrong guess.** At first a fence's time stood still for any new connection that had yet to write. The generator's

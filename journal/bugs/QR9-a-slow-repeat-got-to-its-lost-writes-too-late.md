@@ -28,5 +28,4 @@ lengthen the fence by the time that the lost call took: that would refuse the se
 **Cost.** A remote client that begins to send large pieces under a fence, and never pauses for 400 ms, may have an equal write
 refused for up to a minute more, if all before it was such a lead-in. A connection's state in a reload has four more fields.
 
-**A lead, reasoned and not run.** If an overload or an outage kept the start of the lost call from running, the lead-in is
-allowed no guarded write, and the repeat's end should run twice.
+**Since then.** If an outage kept the start of the lost call from running, the repeat's end still ran twice. [QR10](QR10-a-slow-repeat-with-gaps-or-small-pieces.md) mends that, with a count in place of the lead-in.

@@ -126,6 +126,13 @@ ConnectionTracker::Seam ConnectionTracker::FindSeam(uint64_t bytes) const {
   return !Pipelines() && bytes < kLeastPiece && BuffersPipelines(client_) ? Seam::kNewCall : Seam::kEither;
 }
 
+// A repeat is mostly refused, but for the writes that its lost call never got out.
+bool ConnectionTracker::ResemblesRepeat() const {
+  if (attempt_.refused > attempt_.admitted) return true;
+  const std::optional<uint64_t> unsent = quarantine_.UnsentFor(sender_, attempt_.began, context_.now);
+  return unsent && attempt_.admitted <= attempt_.refused + *unsent;
+}
+
 // A library that shares its connection reads while it writes, so it has had the older replies. But ioredis reads none
 // for as long as its program computes.
 void ConnectionTracker::ForgetOldCalls(Duration rest) {
@@ -172,6 +179,7 @@ void ConnectionTracker::OnInput(uint64_t bytes, bool at_rest, Duration waited) {
   read_all_ = left_unread_ = false;
   if (!at_rest || carried > 0) {
     piece_bytes_ += bytes;
+    attempt_.surplus_bytes += bytes;
     if (!local_ && SharesConnection(client_)) ForgetOldCalls({});
     return;
   }
@@ -180,13 +188,11 @@ void ConnectionTracker::OnInput(uint64_t bytes, bool at_rest, Duration waited) {
   const bool follows_piece = Pipelines();
   piece_bytes_ = bytes;
   if (seam == Seam::kSameCall) return;
-  // Over a thin link, a repeat is refused faster than it arrives.
-  const bool goes_on = (follows_piece || Pipelines()) && rest < kStalledAfter;
-  if (!local_ && goes_on && attempt_.refused == 0) {
-    attempt_ = {.began = now, .lead_in = attempt_.lead_in};
-  } else if (local_ || !goes_on || attempt_.refused <= attempt_.admitted) {
-    attempt_ = {now};
-  }
+  // Over a thin link, a repeat is refused faster than it arrives. Its pieces are large, though not each of them.
+  const bool large = follows_piece || Pipelines() || (seam == Seam::kEither && attempt_.surplus_bytes >= kLeastPiece);
+  const bool goes_on = large && rest < kStalledAfter;
+  if (local_ || !goes_on || !ResemblesRepeat()) attempt_ = {now};
+  attempt_.surplus_bytes = std::max(attempt_.surplus_bytes + bytes, kLeastPiece) - kLeastPiece;
   first_call_ &= now < first_call_until_ || (follows_piece && goes_on && attempt_.refused > 0);
   call_began_at_ = now;
   cancels_until_ = now < old_input_until_ ? Instant() : now + kCancelsWithin - waited - context_.Lag(kLinkTick);
@@ -201,8 +207,7 @@ bool ConnectionTracker::PutsOffRefusal(bool lenient) const {
 }
 
 void ConnectionTracker::OnRefused(Knowledge knowledge) {
-  if (attempt_.refused++ == 0) attempt_.admitted = 0;
-  has_gaps_ |= Pipelines();
+  ++attempt_.refused;
   // A refusal takes no time, so the rest of its call may still be on its way.
   first_call_until_ = std::min(first_call_until_, context_.now + kStalledAfter);
   if (!refusal_) refusal_ = Refusal{context_.now, requests_.taken() + 1, knowledge};
@@ -480,8 +485,7 @@ void ConnectionTracker::Fence(bool writes, bool in_order) {
   if (stake_ == Stake::kNothing || (stake_ == Stake::kWrites && !writes)) return;
   Remains remains = Describe();
   if (std::exchange(stake_, Stake::kWrites) == Stake::kWrites) remains.unfinished = {};
-  LostWrites lost = writes ? requests_.Lost(/*held=*/false) : LostWrites();
-  lost.has_gaps = has_gaps_;
+  const LostWrites lost = writes ? requests_.Lost(/*held=*/false) : LostWrites();
   if (writes) ReviveFences();
   const SenderQuarantine::Ending ending = cancelled_ || in_order ? kLenient : hung_up() ? kHungUp : kCutOff;
   if (quarantine_.Raise(remains, lost, context_.now, ending)) context_.runtime.Count("gateway.sender_fenced");
@@ -506,9 +510,7 @@ void ConnectionTracker::Export(ConnectionState& state) {
                       .refused = attempt_.refused,
                       .first_call = first_call_,
                       .first_call_until = first_call_until_.time_since_epoch(),
-                      .lead_in_began_at = attempt_.lead_in.began.time_since_epoch(),
-                      .lead_in_admitted = attempt_.lead_in.admitted,
-                      .has_gaps = has_gaps_,
+                      .surplus_bytes = attempt_.surplus_bytes,
                       .repeated = attempt_.repeated};
   requests_.written().Export(*state.trail);
 }
@@ -527,12 +529,7 @@ void ConnectionTracker::Follow(const Trail& trail) {
   moved_at_ = Instant(trail.moved_at);
   input_at_ = Instant(trail.input_at);
   pause_ended_at_ = Instant(trail.pause_ended_at);
-  attempt_ = {Instant(trail.attempt_began_at),
-              trail.admitted,
-              trail.refused,
-              trail.repeated,
-              {Instant(trail.lead_in_began_at), trail.lead_in_admitted}};
-  has_gaps_ = trail.has_gaps;
+  attempt_ = {Instant(trail.attempt_began_at), trail.admitted, trail.refused, trail.repeated, trail.surplus_bytes};
   first_call_ = trail.first_call;
   first_call_until_ = Instant(trail.first_call_until);
 }

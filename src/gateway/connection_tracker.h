@@ -41,17 +41,11 @@ class ConnectionTracker {
 
   // The calls that may be the pieces of one repeat.
   struct Attempt {
-    // A remote client's pieces that have followed each other, up to the first refusal.
-    struct LeadIn {
-      Instant began;
-      uint64_t admitted = 0;
-    };
-
     Instant began;
-    uint64_t admitted = 0;  // Its guarded writes that a quarantine check has let pass, since its first refusal if any,
-    uint64_t refused = 0;   // and all that it has not.
-    uint64_t repeated = 0;  // Those of them that equal a lost one.
-    LeadIn lead_in{began};
+    uint64_t admitted = 0;       // Its guarded writes that a quarantine check has let pass,
+    uint64_t refused = 0;        // and all that it has not.
+    uint64_t repeated = 0;       // Those of them that equal a lost one.
+    uint64_t surplus_bytes = 0;  // What its pieces have had beyond kLeastPiece each.
   };
 
   // `stream` must last until OnEnd.
@@ -101,7 +95,6 @@ class ConnectionTracker {
   void OnTakenForRepeat(Instant until, bool lenient);
   void OnAdmitted(bool guarded) {
     attempt_.admitted += guarded ? 1 : 0;
-    attempt_.lead_in.admitted += guarded && attempt_.refused == 0 ? 1 : 0;
     first_call_until_ = std::min(first_call_until_, context_.now);
   }
 
@@ -168,6 +161,7 @@ class ConnectionTracker {
   uint64_t Replies() const { return requests_.written_replies().for_client; }
   void Greet(const ConnectionState& state);
   Seam FindSeam(uint64_t bytes) const;
+  bool ResemblesRepeat() const;
   void Show(const Flow& flow);
   void Follow(const Trail& trail);
   void ForgetOldCalls(Duration rest);
@@ -216,7 +210,6 @@ class ConnectionTracker {
   Peer peer_ = Peer::kConnected;
   Stake stake_ = Stake::kWritesAndTransaction;
   Knowledge known_;
-  bool has_gaps_ = false;           // As in LostWrites.
   std::optional<Refusal> refusal_;  // The first that the client has yet to learn from.
 
   uint64_t carried_bytes_ = 0;  // The next input begins with these, which another session has had.

@@ -303,6 +303,7 @@ void Dispatcher::TurnAway(Slot slot, bool writes) {
     return Send(std::move(reply));
   }
   fenced_at_ = context_.now;
+  if (writes) requests_.written().OnTurnedAway();
   // A fence refuses again and again, so a bar that lingered would shut the slot's other keys out as long.
   const std::string_view error = QuarantineCheck::ErrorOf(verdict_);
   const bool overloaded = verdict_ == QuarantineCheck::Verdict::kOverloaded;
@@ -341,11 +342,15 @@ void Dispatcher::Submit(Bytes text, Slot slot, Sort sort, bool writes) {
   if (const Bytes* error =
           writes && !bars_.empty() ? bars_.Refuse(slot, requests_.taken() + 1, context_.now) : nullptr) {
     context_.runtime.Count("gateway.write_barred");
+    requests_.written().OnTurnedAway();
     return requests_.AddReply(*error);
   }
   if (overdue()) {
     // Such refusals come often, and a bar that lingered after each would leave no time for service.
-    if (writes) bars_.Raise(slot, resp::kOverdue, requests_.taken() + 1, {});
+    if (writes) {
+      bars_.Raise(slot, resp::kOverdue, requests_.taken() + 1, {});
+      requests_.written().OnTurnedAway();
+    }
     return requests_.AddReply(context_.overdue);
   }
   // Its read must wait for an owner's word, which this user may not ask for itself.

@@ -154,30 +154,15 @@ void QuarantineCheck::Sift(Instant now) {
   });
 }
 
-bool QuarantineCheck::CoversCall(Instant raised, Instant until, Instant now) const {
-  return now < until || CoversAttempt(connection_tracker_.attempt().began, raised, until, now, UINT64_MAX);
-}
-
-// An attempt that began under it is no repeat once it has repeated more writes than were lost, or once far more of
-// its writes have passed than the lost call can have held back.
-bool QuarantineCheck::CoversAttempt(Instant began, Instant raised, Instant until, Instant now,
-                                    uint64_t lost_writes) const {
+// An attempt that began under it is no repeat once it has repeated more writes than the lost call had, or once far more
+// of its writes have passed than that call can have held back.
+bool QuarantineCheck::CoversCall(Instant raised, Instant until, Instant now, uint64_t lost_writes,
+                                 uint64_t unsent) const {
+  if (now < until) return true;
   const ConnectionTracker::Attempt& attempt = connection_tracker_.attempt();
-  return began >= raised - SenderQuarantine::kLongestWait && began < until &&
-         now < until + SenderQuarantine::kLongestCall && attempt.repeated < lost_writes &&
-         attempt.admitted <= attempt.refused + resp::kMaxCommandsInFlight;
-}
-
-// A repeat may take long to get to the first write that ran. What comes before that is no guarded write, unless the
-// lost call was refused in part.
-bool QuarantineCheck::CoversRepeat(const SenderQuarantine::Fence& fence, Instant now) const {
-  if (now < fence.until.load()) return true;
-  const auto covers = [&](Instant began) {
-    return CoversAttempt(began, fence.raised, fence.until, now, quarantine_.CountOf(fence));
-  };
-  const ConnectionTracker::Attempt& attempt = connection_tracker_.attempt();
-  const uint64_t most = quarantine_.HasGaps(fence) ? resp::kMaxCommandsInFlight : 0;
-  return covers(attempt.began) || (attempt.lead_in.admitted <= most && covers(attempt.lead_in.began));
+  return attempt.began >= raised - SenderQuarantine::kLongestWait && attempt.began < until &&
+         now < until + SenderQuarantine::kLongestCall && attempt.repeated < lost_writes + unsent &&
+         attempt.admitted <= attempt.refused + unsent + resp::kMaxCommandsInFlight;
 }
 
 bool QuarantineCheck::CoversConnection(Instant raised, Instant until, Instant now, bool however_late) const {
@@ -205,7 +190,8 @@ bool QuarantineCheck::Matters(const SenderQuarantine::Fence& fence, Instant now)
   if (kind == Kind::kNone || !fence.MayBeOf(connection_tracker_.sender())) return false;
   if (kind != Kind::kWatched && !connection_tracker_.in_first_call() && quarantine_.IsLenient(fence)) return false;
   if (kind == Kind::kDoubt) return fence.client != connection_tracker_.client() && now < fence.until.load();
-  if (kind == Kind::kWrote) return CoversRepeat(fence, now);
+  if (kind == Kind::kWrote)
+    return CoversCall(fence.raised, fence.until, now, quarantine_.CountOf(fence), quarantine_.UnsentOf(fence));
   return MayContinue(fence, now, fence.unwarned > 0 || &fence == warned_by_);
 }
 

@@ -95,9 +95,8 @@ class QuarantineCheck {
   Verdict MeetLostWatch(const SenderQuarantine::Fence& fence, const Write& write, Instant now) const;
   bool MayRepeat(const SenderQuarantine::Fence& fence, const Write& write) const;
   // Whether a fence that stood between these times holds for the present call, or for the connection.
-  bool CoversCall(Instant raised, Instant until, Instant now) const;
-  bool CoversAttempt(Instant began, Instant raised, Instant until, Instant now, uint64_t lost_writes) const;
-  bool CoversRepeat(const SenderQuarantine::Fence& fence, Instant now) const;
+  bool CoversCall(Instant raised, Instant until, Instant now, uint64_t lost_writes = UINT64_MAX,
+                  uint64_t unsent = 0) const;
   bool CoversConnection(Instant raised, Instant until, Instant now, bool however_late = false) const;
 
   Context& context_;

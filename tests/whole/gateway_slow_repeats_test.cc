@@ -13,15 +13,15 @@ class GatewaySlowRepeats : public GatewayScript {
  protected:
   void Connect() { client_ = std::make_unique<PlainClient>(cluster, runtime_, gateway.address()); }
 
-  // Sends pieces of a hundred commands, five in a second, with the keys `name` and a number. Returns the replies.
-  std::vector<std::string> Trickle(const std::string& verb, const std::string& name, Duration length) {
+  // Sends pieces of `size` commands, five in a second, with the keys `name` and a number. Returns the replies.
+  std::vector<std::string> Trickle(const std::string& verb, const std::string& name, Duration length, int size = 100) {
     std::vector<std::string> replies;
     for (int64_t piece = 0; piece < length / 200ms; ++piece) {
       std::string text;
-      for (int i = 0; i < 100; ++i) text += probe::EncodeCommand({verb, name + std::to_string(piece * 100 + i)});
+      for (int i = 0; i < size; ++i) text += probe::EncodeCommand({verb, name + std::to_string(piece * size + i)});
       client_->stream().Write(text);
       world.RunFor(200ms);
-      for (int i = 0; i < 100; ++i) replies.push_back(client_->Next());
+      for (int i = 0; i < size; ++i) replies.push_back(client_->Next());
     }
     return replies;
   }
@@ -78,6 +78,56 @@ TEST_F(GatewaySlowRepeats, RefusalsForALostMultiAreNotCountedAsRepeats) {
   EXPECT_THAT(Trickle("INCR", "a", 9s), Each(HasSubstr("the rest of")));
   Trickle("GET", "a", 3s);
   EXPECT_THAT(Trickle("INCR", "b", 2s), Each(StartsWith("-UNCERTAIN")));
+}
+
+TEST_F(GatewaySlowRepeats, WritesAreKnownBehindAFewSmallPieces) {
+  Connect();
+  for (const std::string reply : {":1", "-UNCERTAIN"}) {
+    ASSERT_THAT(Trickle("INCR", "a", 11s), Each(StartsWith(reply)));
+    ASSERT_THAT(Trickle("INCR", "b", 600ms, /*size=*/1), Each(StartsWith(reply)));
+    ASSERT_THAT(Trickle("INCR", "c", 1s), Each(StartsWith(reply)));
+    LoseAndConnect();
+  }
+}
+
+TEST_F(GatewaySlowRepeats, AClientWhoseCallsAreMostlySmallIsFreeAfterTenSeconds) {
+  Connect();
+  ASSERT_THAT(Trickle("INCR", "a", 2s), Each(":1"));
+  LoseAndConnect();
+  ASSERT_THAT(Trickle("INCR", "a", 200ms), Each(StartsWith("-UNCERTAIN")));
+  Trickle("GET", "a", 10s, /*size=*/1);
+  EXPECT_THAT(Trickle("INCR", "a", 200ms), Each(":2"));
+}
+
+TEST_F(GatewaySlowRepeats, WritesAreKnownBehindManyThatAnOutageKeptFromLeaving) {
+  const std::string down = cluster.TagIn(0);
+  const std::string up = KeyElsewhere(down);
+  const std::vector<std::string> killed = {cluster.controllers().front(), cluster.OwnerOf(down)};
+  Connect();
+  ASSERT_THAT(Trickle("GET", up, 200ms), Each("(nil)"));
+  for (const std::string& name : killed) cluster.host(name).Kill();
+  world.RunFor(10ms);
+  ASSERT_THAT(Trickle("INCR", down, 200ms, /*size=*/6000), Each(StartsWith("-CLUSTERDOWN")));
+  ASSERT_THAT(Trickle("INCR", up, 1s), Each(":1"));
+  for (const std::string& name : killed) Start(name);
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  LoseAndConnect();
+  ASSERT_THAT(Trickle("INCR", down, 12s), Each(":1"));
+  EXPECT_THAT(Trickle("INCR", up, 1s), Each(StartsWith("-UNCERTAIN")));
+}
+
+TEST_F(GatewaySlowRepeats, WritesAreKnownAmongMoreThatWereRefusedTheFirstTime) {
+  Connect();
+  LoseAndConnect("MULTI\r\nINCR {refused}\r\n");
+  for (const std::string reply : {":1", "-UNCERTAIN"}) {
+    for (int turn = 0; turn < 22; ++turn) {
+      const std::string name = std::to_string(turn) + "-";
+      ASSERT_THAT(Trickle("INCR", "{run}" + name, 200ms), Each(StartsWith(reply))) << turn;
+      Trickle("INCR", "{refused}" + name, 400ms);
+    }
+    LoseAndConnect();
+    world.RunFor(3s);
+  }
 }
 
 TEST_F(GatewaySlowRepeats, AClientThatWritesOtherThingsIsFreeAfterTenSeconds) {

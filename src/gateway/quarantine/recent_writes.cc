@@ -26,11 +26,14 @@ void RecentWrites::OnUnsent(uint64_t order) {
   const auto before = [order](const Pending& pending) { return pending.order < order; };
   auto next = std::partition_point(pending_.begin(), pending_.end(), before);
   for (; next != pending_.end() && next->order == order; ++next) {
-    if (!next->in_any_case && std::exchange(next->mark, {}).guarded()) --guarded_pending_;
+    if (next->in_any_case || !std::exchange(next->mark, {}).guarded()) continue;
+    --guarded_pending_;
+    OnTurnedAway();
   }
 }
 
 void RecentWrites::Date(Instant now) {
+  unsent_at_ = std::min(unsent_at_, now);
   if (ages_.empty() ? !answered_.empty() : ages_.back().end < end() && now - ages_.back().at >= 1s)
     ages_.push_back({end(), now});
 }
@@ -48,12 +51,14 @@ void RecentWrites::ForgetRefusalsBefore(Instant time) {
 
 void RecentWrites::ForgetBefore(Instant time) {
   ForgetRefusalsBefore(time);
+  if (unsent_at_ < time) unsent_ = 0;
   if (coarse_ && coarse_->at < time) coarse_.reset();
   while (!ages_.empty() && ages_.front().at < time) DropUpTo(ages_.front().end);
 }
 
 void RecentWrites::Forget() {
   ForgetRefusalsBefore(Instant::max());
+  unsent_ = 0;
   coarse_.reset();
   DropUpTo(end());
 }
@@ -84,10 +89,11 @@ std::vector<Slot> RecentWrites::ListOf(const Slots& slots) {
 }
 
 LostWrites RecentWrites::Lost(Function<bool(uint64_t)> counts, uint64_t from) const {
-  LostWrites lost;
+  LostWrites lost{.unsent = unsent_};
   lost.marks.assign(answered_.begin() + static_cast<std::ptrdiff_t>(std::max(from, first_) - first_), answered_.end());
   for (const Pending& pending : pending_) {
-    if (pending.mark && (pending.in_any_case || counts(pending.order))) lost.marks.push_back(pending.mark);
+    if (!pending.mark) continue;
+    pending.in_any_case || counts(pending.order) ? lost.marks.push_back(pending.mark) : void(++lost.unsent);
   }
   DropHarmless(lost.marks);
   if (!coarse_) return lost;
@@ -106,6 +112,7 @@ void RecentWrites::Export(Trail& trail) const {
     if (pending.mark) trail.marks += RawBytes(pending.mark);
   }
   for (const Age& age : ages_) trail.ages.push_back({age.end - first_, age.at.time_since_epoch()});
+  trail.unsent = unsent_;
   if (refusals_) trail.refusals = {refusals_->first.time_since_epoch(), refusals_->last.time_since_epoch()};
   if (!coarse_) return;
   trail.guarded_slots = ListOf(coarse_->guarded);
@@ -119,6 +126,8 @@ void RecentWrites::Import(const Trail& trail) {
     summary_ |= answered_.back().summary();
   }
   for (const Trail::Age& age : trail.ages) ages_.push_back({std::min(age.marks, end()), Instant(age.at)});
+  unsent_ = trail.unsent;
+  unsent_at_ = Instant::max();
   if (trail.refusals) refusals_ = {Instant(trail.refusals->first), Instant(trail.refusals->last)};
   ImportSlots(trail.guarded_slots, Instant(trail.slots_at));
   for (const Slot slot : trail.versioned_slots) CoarseAt(Instant(trail.slots_at)).versioned.set(slot % kSlotCount);

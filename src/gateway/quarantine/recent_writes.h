@@ -19,7 +19,7 @@ struct LostWrites {
   std::vector<Mark> marks;
   std::vector<Slot> slots;     // Any guarded write to these may be one. kSlotCount stands for all.
   bool versioned_too = false;  // So may any other.
-  bool has_gaps = false;       // A pipeline of the connection was refused in part, so its repeat may run that part.
+  uint64_t unsent = 0;         // At most so many more were in the call, and never left. Their repeats may run.
 };
 
 // The writes that a repeat of one connection's unfinished call may have. Orders are known by their count.
@@ -34,7 +34,7 @@ class RecentWrites {
     uint64_t orders = 0;  // Up to the last.
   };
 
-  bool empty() const { return pending_.empty() && answered_.empty() && !coarse_ && !refusals_; }
+  bool empty() const { return pending_.empty() && answered_.empty() && !coarse_ && !refusals_ && unsent_ == 0; }
   // Versioned writes alone can be repeated with no harm.
   bool has_guarded() const {
     return guarded_pending_ > 0 || guarded_end_ > first_ || (coarse_ && coarse_->has_guarded) || refusals_;
@@ -62,6 +62,11 @@ class RecentWrites {
   }
   const std::optional<Refusals>& refusals() const { return refusals_; }
   void OnUnsent(uint64_t order);
+  // A write is refused before it is taken.
+  void OnTurnedAway() {
+    ++unsent_;
+    unsent_at_ = Instant::max();
+  }
   // The client has been given the replies to so many.
   void OnAnswered(uint64_t orders) {
     answered_orders_ = orders;
@@ -131,6 +136,8 @@ class RecentWrites {
   Ring<Age> ages_;
   uint64_t answered_orders_ = 0;
   std::optional<Refusals> refusals_;
+  uint64_t unsent_ = 0;             // Writes that have left no mark.
+  Instant unsent_at_;               // The last was no later.
   std::unique_ptr<Coarse> coarse_;  // All that is older than the marks.
 };
 

@@ -53,7 +53,7 @@ struct Trail {
     Duration last{};
   };
 
-  std::string marks;  // These five and `refusals` are its RecentWrites.
+  std::string marks;  // These five, `refusals` and `unsent` are its RecentWrites.
   std::vector<Age> ages;
   std::vector<Slot> guarded_slots;
   std::vector<Slot> versioned_slots;
@@ -75,9 +75,8 @@ struct Trail {
   bool first_call = false;
   Duration first_call_until{};
   std::optional<Refusals> refusals;
-  Duration lead_in_began_at{};
-  uint64_t lead_in_admitted = 0;
-  bool has_gaps = false;
+  uint64_t unsent = 0;
+  uint64_t surplus_bytes = 0;
   uint64_t repeated = 0;
 };
 

@@ -141,14 +141,24 @@ uint64_t SenderQuarantine::CountOf(const Fence& fence) const {
   return detail != nullptr ? detail->count.load() : kUncounted;
 }
 
+uint64_t SenderQuarantine::UnsentOf(const Fence& fence) const {
+  const Detail* detail = DetailOf(fence);
+  return detail != nullptr ? detail->unsent.load() : 0;
+}
+
+std::optional<uint64_t> SenderQuarantine::UnsentFor(const Sender& sender, Instant began, Instant now) const {
+  std::optional<uint64_t> most;
+  for (const Fence& fence : all()) {
+    if (fence.kind != Kind::kWrote || !fence.MayBeOf(sender) || IsLenient(fence)) continue;
+    if (began >= fence.raised.load() - kLongestWait && began < fence.until.load() && now < fence.forgotten_at())
+      most = std::max(most.value_or(0), UnsentOf(fence));
+  }
+  return most;
+}
+
 bool SenderQuarantine::IsLenient(const Fence& fence) const {
   const Detail* detail = DetailOf(fence);
   return detail != nullptr && detail->lenient;
-}
-
-bool SenderQuarantine::HasGaps(const Fence& fence) const {
-  const Detail* detail = DetailOf(fence);
-  return detail != nullptr && detail->has_gaps;
 }
 
 void SenderQuarantine::Widen(Fence& fence, const LostWrites& lost, Instant now) {
@@ -162,7 +172,6 @@ void SenderQuarantine::Widen(Fence& fence, const LostWrites& lost, Instant now) 
     const auto lives = [this, time = TimeAt(now)](uint32_t owner) { return Lives(owner, time); };
     const MarkTable::Owner owner = OwnerOf(fence, *detail);
     for (const Slot slot : lost.slots) make_whole(slot, lost.versioned_too);
-    if (lost.has_gaps) detail->has_gaps = true;
     uint64_t known = 0;
     for (size_t i = 0; i < lost.marks.size(); ++i) {
       const Mark mark = lost.marks[i];
@@ -173,6 +182,7 @@ void SenderQuarantine::Widen(Fence& fence, const LostWrites& lost, Instant now) 
       if (added == MarkTable::Added::kNoRoom) make_whole(mark.slot(), !mark.guarded());
       known += added == MarkTable::Added::kKnown ? 1 : 0;
     }
+    RaiseTo(detail->unsent, static_cast<uint32_t>(std::min<uint64_t>(lost.unsent, UINT32_MAX)));
     detail->count += lost.marks.size() - (fence.kind == Kind::kWatched ? known : 0);
   }
   for (const Slot slot : lost.slots) fence.slots.Add(slot);
@@ -366,7 +376,8 @@ SenderQuarantine::Fence* SenderQuarantine::Claim(Kind kind, const Sender& sender
     detail.whole.Clear();
     for (std::atomic<uint64_t>& word : detail.filter.words) word.store(0, std::memory_order_relaxed);
     detail.count = 0;
-    detail.versioned_too = detail.has_gaps = false;
+    detail.unsent = 0;
+    detail.versioned_too = false;
     detail.lenient = lenient;
     detail.refused_at = Instant();
     fence.client = detail.client = client;

@@ -110,8 +110,8 @@ class SenderQuarantine {
     MarkFilter filter;                // Of its marks in the MarkTable.
     std::atomic<bool> versioned_too;  // As in LostWrites.
     std::atomic<bool> lenient;
-    std::atomic<bool> has_gaps;  // As in LostWrites.
-    std::array<char, 9> unused;
+    std::atomic<uint32_t> unsent;  // As in LostWrites.
+    std::array<char, 4> unused;
     std::array<std::atomic<char>, 64> name;  // As in Remains.
   };
 
@@ -149,8 +149,11 @@ class SenderQuarantine {
   bool CoversOnly(const Fence& fence, std::span<const Mark> marks) const;
   // At least as many as the writes that it stands for.
   uint64_t CountOf(const Fence& fence) const;
+  // At least as many as the other writes of their calls, which it lets pass.
+  uint64_t UnsentOf(const Fence& fence) const;
+  // The same for a repeat that `began` then, whichever lost call it is of. Empty if it began under no fence for writes.
+  std::optional<uint64_t> UnsentFor(const Sender& sender, Instant began, Instant now) const;
   bool IsLenient(const Fence& fence) const;
-  bool HasGaps(const Fence& fence) const;
   void OnRefused(const Fence& fence, Instant now);
 
   // Counts a watch or a MULTI at another slot, or none.
