@@ -44,6 +44,7 @@ Each page says what was tried, or that nothing was. The [README](../../docs/know
 | LIM3 | [Status hides refused reads](LIM3-status-hides-refused-reads.md) |
 | WIDE2 | [A range waits for owners that have none of its keys](WIDE2-a-range-waits-for-owners-that-have-none-of-its-keys.md) |
 | WIDE3 | [A starved node is found down again and again](WIDE3-a-starved-node-is-found-down-again-and-again.md) |
+| SEED2 | [A surge after a relief takes owners down](SEED2-a-surge-after-a-relief-takes-owners-down.md) |
 | WIDE6 | [Late nodes change the leader](WIDE6-late-nodes-change-the-leader.md) |
 | WIDE7 | [Status advises write nodes for a cost that their number causes](WIDE7-status-advises-write-nodes-for-a-cost-that-their-number-causes.md) |
 | REC2 | [A wiped disk and one restart stop shards](REC2-a-wiped-disk-and-one-restart-stop-shards.md) |
@@ -742,6 +743,7 @@ Many of these pages end with a narrower case that is left.
 | QR7 | [A versioned write passed the doubt of a long call](QR7-a-versioned-write-passed-a-long-calls-doubt.md) |
 | QR8 | [A lost `MULTI` hid that a repeat was refused](QR8-a-lost-multi-hid-a-refused-repeat.md) |
 | QR9 | [A slow repeat got to its lost writes too late](QR9-a-slow-repeat-got-to-its-lost-writes-too-late.md) |
+| QR10 | [A slow repeat with gaps or small pieces ran twice](QR10-a-slow-repeat-with-gaps-or-small-pieces.md) |
 | RL7 | [A connection that was being handed over was in no list](RL7-a-connection-in-transit-was-in-no-list.md) |
 | STV1 | [A starved cluster serves less than with 0.6.0](STV1-a-starved-cluster-serves-less-than-before.md) |
 | REC4 | [Two reloads, or a revocation, widened a quarantine to all users](REC4-reloads-widened-a-quarantine-to-all-users.md) |

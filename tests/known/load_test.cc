@@ -5,6 +5,7 @@
 #include "known/promised.h"
 #include "whole/harness/open_load.h"
 #include "whole/harness/script.h"
+#include "whole/harness/under_load.h"
 
 namespace tercet::whole::load_test {
 namespace {
@@ -38,6 +39,23 @@ TEST_F(KnownLoad, ASurgeSendsNothingButWrites) {
   Overload();
   const OpenLoad::Tally tally = TallyOf(loads.front(), 15s);
   Promised(tally.refused > 0 || tally.longest < 5s, "writes wait for over 5 s, and none is refused");
+}
+
+using KnownUnderLoad = UnderLoad;
+
+TEST_F(KnownUnderLoad, ASurgeComesWhileAnOwnerIsRelieved) {
+  for (const std::string& name : cluster.Nodes(Role::kWrite)) {
+    if (name != "write-1")
+      cluster.host(name).ChargeForCpu({.per_event = 2us, .per_byte_read = 400ns, .core_percent = 60});
+  }
+  Stutter("write-1", 100ms, 140ms);
+  world.RunFor(20s);
+  SetRate(280);
+  for (int second = 0; second < 12; ++second) {
+    world.RunFor(1s);
+    for (const std::string& name : cluster.Nodes(Role::kWrite))
+      Promised(name == "write-1" || Owned(name) > 0, name + " has lost its shards");
+  }
 }
 
 }  // namespace

@@ -4,7 +4,7 @@ import time
 
 from known.lab import Lab, within
 from known.marks import known, promised
-from known.test_simulated import simulate_with_control
+from known.test_simulated import simulate, simulate_with_control
 from known.wire import MIB
 
 
@@ -35,6 +35,11 @@ def test_debt_stays_within_its_limit_when_a_write_node_dies(tmp_path):
         time.sleep(5)
         debt = lab.entries()["write-2"]["debt_bytes"]
         promised(debt <= limit + limit // 16, f"the debt of write-2 is {debt / limit:.0%} of its limit")
+
+
+@known("SEED2", seconds=15, strict=True)
+def test_a_surge_after_a_relief_costs_no_sound_owner_its_shards():
+    simulate("ASurgeComesWhileAnOwnerIsRelieved", shifts=24)
 
 
 @known("OV1", seconds=4, strict=True)
