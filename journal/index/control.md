@@ -35,6 +35,7 @@ These are the [journal](../README.md)'s pages on failure detection, placement, s
 | [Names and machines](../machines.md) | decision | current |
 | [No more serving at format versions 2 and 3](../old-versions.md) | decision | current |
 | [One plan and one budget for moves](../one-plan.md) | decision | current |
+| [One standby for each owner, and heirs that are any nodes](../one-standby.md) | decision | current |
 | [The owners' lease](../owner-lease.md) | decision | current |
 | [When a shard may change](../pace.md) | decision | current |
 | [Why slots paused](../pauses.md) | decision | current |
@@ -46,7 +47,7 @@ These are the [journal](../README.md)'s pages on failure detection, placement, s
 | [Shares that follow capacity](../shares.md) | decision | current |
 | [Taking duties from a node that is alive](../sick-nodes.md) | decision | replaced in part by relief.md |
 | [Spreading the copies of a lost holder](../spread.md) | decision | current |
-| [Eight standbys for each owner](../standbys.md) | decision | current |
+| [Eight standbys for each owner](../standbys.md) | decision | superseded |
 | [The machine is what is weak, and stolen time says so](../stolen-time.md) | decision | current |
 | [What faults and moves cost clients, against the targets](../tails-measured.md) | decision | current |
 | [A new leader among 4,000 nodes](../takeover.md) | decision | current |
@@ -72,6 +73,7 @@ These are the [journal](../README.md)'s pages on failure detection, placement, s
 | [R3. A node accepted memory as a disk if another device lay in between](../bugs/R3-volatile-storage-behind-another-device.md) | fixed in part |
 | [R35, R38, R40. What the controller can't do, or can't see](../bugs/R35-R38-R40-what-the-controller-cannot-do.md) | open |
 | [REC3: New merge nodes leave shards with one copy while a backup is away](../bugs/REC3-new-merge-nodes-leave-shards-with-one-copy-while-a-backup-is-away.md) | open |
+| [SEED2. A surge after a relief takes owners down](../bugs/SEED2-a-surge-after-a-relief-takes-owners-down.md) | open |
 | [TREE2: An added merge node gets nothing, and then everything](../bugs/TREE2-an-added-merge-node-gets-nothing-and-then-everything.md) | open |
 | [TREE8: A hot shard is chased round the merge nodes](../bugs/TREE8-a-hot-shard-is-chased-round-the-merge-nodes.md) | open |
 | [V9, V10. A third slow node keeps its duties, and a frozen one is found late](../bugs/V9-V10-the-price-of-calm-under-overload.md) | open |

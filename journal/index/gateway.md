@@ -28,7 +28,9 @@ writes.
 |---|---|---|
 | [A gateway's memory under a large pool](../a-gateways-input.md) | decision | current |
 | [How a gateway with a new folder learns of a crash](../a-new-folder.md) | decision | current |
+| [Winning back what the marks cost](../cheaper-marks.md) | decision | current |
 | [A command is one row and one function](../command-table.md) | decision | current |
+| [One look at the doubts for each input](../doubts-in-a-stall.md) | decision | current |
 | [Every start of a gateway asks the nodes](../every-start-asks.md) | decision | current |
 | [Refusing only what a library could have sent again](../exact-repeats.md) | decision | current |
 | [Fencing only what can be repeated](../fence-by-key.md) | decision | replaced by exact-repeats.md |
@@ -44,6 +46,8 @@ writes.
 | [Ordering a connection's commands](../pipeline-order.md) | decision | current |
 | [Giving every write its true reply](../receipts.md) | decision | current |
 | [The sender's fence](../sender-fence.md) | decision | narrowed by fence-by-key.md |
+| [A far stream is known by its rate](../streams-by-rate.md) | decision | current |
+| [Thin readers stay in the rounds of a far stream](../thin-readers.md) | decision | current |
 | [WATCH through a gateway, and through failovers](../watch.md) | decision | current |
 | [What clients see of the gateway](../what-clients-see-of-the-gateway.md) | decision | current |
 | [Direct clients](../details/direct-clients.md) | reference | as of 016d6a7b |
@@ -58,7 +62,8 @@ writes.
 | [A1. Repeats that the gateway did not recognise](../bugs/A1-repeats-that-the-gateway-did-not-recognise.md) | fixed in part |
 | [C1. redis-py keeps dialling a dead node](../bugs/C1-redis-py-keeps-dialling-a-dead-node.md) | fixed in part |
 | [CN4: phpredis hides a refused transaction](../bugs/CN4-phpredis-hides-a-refused-transaction.md) | open |
-| [FW1, FW2. Frameworks that hide a refusal](../bugs/FW1-FW2-frameworks-that-hide-a-refusal.md) | open |
+| [CRQ1. A second loss forgets a crash](../bugs/CRQ1-a-second-loss-forgets-a-crash.md) | open |
+| [FW1, FW2. Frameworks that hide a refusal](../bugs/FW1-FW2-frameworks-that-hide-a-refusal.md) | fixed in part |
 | [GATE10: An idle gateway with little memory closes a watch](../bugs/GATE10-an-idle-gateway-with-little-memory-closes-a-watch.md) | open |
 | [GATE13: One client's unread replies slow the others' writes](../bugs/GATE13-one-clients-unread-replies-slow-the-others-writes.md) | open |
 | [GATE3: Large replies to writes fill a gateway](../bugs/GATE3-large-replies-to-writes-fill-a-gateway.md) | open |
@@ -67,13 +72,13 @@ writes.
 | [GJ1. A nameless client that reads its replies and resets is fenced](../bugs/GJ1-a-nameless-client-that-resets-is-fenced.md) | fixed in part |
 | [GP1. An orderly stop of a gateway made libraries write twice](../bugs/GP1-an-orderly-stop-made-libraries-write-twice.md) | fixed in part |
 | [GW1. ioredis ran a transaction without its watch](../bugs/GW1-ioredis-ran-a-transaction-without-its-watch.md) | fixed in part |
+| [KB5. Nameless cluster libraries reach nodes](../bugs/KB5-nameless-libraries-reach-nodes.md) | open |
 | [LOG5: Backup reads hide that the lease has run out](../bugs/LOG5-backup-reads-hide-that-the-lease-has-run-out.md) | open |
 | [OU4: A gateway does not start on a volume with a group](../bugs/OU4-a-gateway-does-not-start-on-a-volume-with-a-group.md) | open |
 | [OUT11: systemd makes a gateway's folder look new](../bugs/OUT11-systemd-makes-a-gateways-folder-look-new.md) | open |
 | [OV1. The door refuses bulk loads, and backlogs that a gateway should wait out](../bugs/OV1-the-door-refuses-bulk-loads-and-short-backlogs.md) | fixed in part |
 | [PR1 to PR5. The sender's fence refused innocent writes, and let one pass a refusal](../bugs/PR1-PR5-the-fence-refused-innocent-writes.md) | fixed in part |
 | [QR3. A probe quarantines a finished batch](../bugs/QR3-a-probe-quarantines-a-finished-batch.md) | fixed in part |
-| [QR5. A second loss forgets the first](../bugs/QR5-a-second-loss-forgets-the-first.md) | open |
 | [QR6. A long remote pipeline passed its refusal](../bugs/QR6-a-long-remote-pipeline-passed-its-refusal.md) | fixed in part |
 | [R61. "Stock clients work unchanged" had more exceptions](../bugs/R61-more-exceptions-among-stock-clients.md) | fixed in part |
 | [RL2. A connection that opened late ran a transaction without its watch](../bugs/RL2-a-late-connection-forgot-its-lost-watch.md) | fixed in part |
@@ -119,6 +124,7 @@ writes.
 | [CM8. One `CONFIG GET` stalled a gateway, or felled a node](../bugs/CM8-one-config-get-felled-a-node.md) |
 | [CN1. A revoked login made redis-py repeat a pipeline](../bugs/CN1-a-revoked-login-made-redis-py-repeat.md) |
 | [FK3. A pipeline from afar or through a proxy lost its start](../bugs/FK3-a-proxied-pipeline-lost-its-start.md) |
+| [FW3. A fault made django-redis count by itself](../bugs/FW3-a-fault-made-django-redis-count-by-itself.md) |
 | [GA1. A check-and-set loop added twice](../bugs/GA1-a-check-and-set-loop-added-twice.md) |
 | [GA2. Only the unanswered part was repeated](../bugs/GA2-only-the-unanswered-part-was-repeated.md) |
 | [GA3. A long pipeline lost its start](../bugs/GA3-a-long-pipeline-lost-its-start.md) |
@@ -168,8 +174,13 @@ writes.
 | [PL1. After a crash, another write hid a lost watch](../bugs/PL1-after-a-crash-another-write-hid-a-lost-watch.md) |
 | [PL4. A killed client's held writes ran](../bugs/PL4-a-killed-clients-held-writes-ran.md) |
 | [QR1. A busy ioredis program counted twice](../bugs/QR1-a-busy-ioredis-program-counted-twice.md) |
+| [QR10. A slow repeat with gaps or small pieces ran twice](../bugs/QR10-a-slow-repeat-with-gaps-or-small-pieces.md) |
 | [QR2. A first write waited for an idle connection](../bugs/QR2-a-first-write-waited-for-an-idle-connection.md) |
 | [QR4. Late refusals renewed the quarantine](../bugs/QR4-late-refusals-renewed-the-quarantine.md) |
+| [QR5. A second loss forgets the first](../bugs/QR5-a-second-loss-forgets-the-first.md) |
+| [QR7. A versioned write passed the doubt of a long call](../bugs/QR7-a-versioned-write-passed-a-long-calls-doubt.md) |
+| [QR8. A lost `MULTI` hid that a repeat was refused](../bugs/QR8-a-lost-multi-hid-a-refused-repeat.md) |
+| [QR9. A slow repeat got to its lost writes too late](../bugs/QR9-a-slow-repeat-got-to-its-lost-writes-too-late.md) |
 | [A write that came before the node's first map entered the wrong shard](../bugs/RB3-a-write-entered-the-wrong-shard.md) |
 | [RC1. A write with no receipt ran after a later one](../bugs/RC1-a-write-with-no-receipt-ran-after-a-later-one.md) |
 | [REC4. Two reloads, or a revocation, widened a quarantine to all users](../bugs/REC4-reloads-widened-a-quarantine-to-all-users.md) |
@@ -178,6 +189,7 @@ writes.
 | [RL4. A gateway's process of 0.4.0 passed for a frozen one](../bugs/RL4-a-gateway-of-0.4.0-passed-for-a-frozen-one.md) |
 | [RL5. A refused plain write hid a lost watch](../bugs/RL5-a-refused-plain-write-hid-a-lost-watch.md) |
 | [RL6. Many open files slow the search for a sender](../bugs/RL6-many-open-files-slow-the-search-for-a-sender.md) |
+| [RL7. A connection that was being handed over was in no list](../bugs/RL7-a-connection-in-transit-was-in-no-list.md) |
 | [S8. A slow reader that has half-closed loses the end of its reply](../bugs/S8-a-half-closed-slow-reader-is-cut-off.md) |
 | [SA8: A frozen owner forgot its receipts as it woke](../bugs/SA8-a-frozen-owner-forgot-its-receipts.md) |
 | [SE1, SE3. Refusals that outlast their cause](../bugs/SE1-SE3-refusals-that-outlast-their-cause.md) |

@@ -30,6 +30,7 @@ These are the [journal](../README.md)'s pages on replication, changes of epoch, 
 | [How role changes are fenced](../fencing.md) | decision | current |
 | [Flat rows for the log, and records that go out after their commit](../flat-log.md) | decision | current |
 | [What a flush costs, and who needs it at once](../flush-cost.md) | decision | current |
+| [Heirs that must fetch the log](../heirs-fetch-the-log.md) | decision | current |
 | [Damage in a running node's log](../log-damage.md) | decision | current |
 | [Beats as long as the latency budget allows](../long-beats.md) | decision | current |
 | [Timing out on no progress](../no-progress.md) | decision | current |
@@ -53,7 +54,6 @@ These are the [journal](../README.md)'s pages on replication, changes of epoch, 
 | [D8. An old image and a lost disk brought old values back](../bugs/D8-an-old-image-and-a-lost-disk.md) | fixed in part |
 | [H2. An orderly stop and one lost disk needed `--accept-loss`](../bugs/H2-an-orderly-stop-and-a-lost-disk.md) | fixed in part |
 | [H9. A second log member with a full disk stalled its shards](../bugs/H9-a-full-second-member-stalls-its-shards.md) | fixed in part |
-| [LD3. A disk with no byte free left the marks and the saved time stale](../bugs/LD3-a-full-disk-left-the-marks-stale.md) | fixed in part |
 | [O1. Nodes that returned after a salvage undid every write made since](../bugs/O1-old-nodes-outranked-a-salvage.md) | fixed in part |
 | [O63. A salvage waited for good on one broken link, and status blamed lost disks](../bugs/O63-a-salvage-waited-on-one-broken-link.md) | fixed in part |
 | [OP6. A copy from disk images lost writes that a backup's image had](../bugs/OP6-a-copy-lost-writes-that-an-image-had.md) | fixed in part |
@@ -94,6 +94,7 @@ These are the [journal](../README.md)'s pages on replication, changes of epoch, 
 | [LD12. After two plain salvages, a third gave up keys that a holder had](../bugs/LD12-two-plain-salvages-disowned-a-holder.md) |
 | [LD13. A waiting salvage went ahead though the holders had returned](../bugs/LD13-a-holders-return-did-not-call-a-salvage-off.md) |
 | [LD2. The members' return set a waiting salvage off](../bugs/LD2-a-return-set-a-waiting-salvage-off.md) |
+| [LD3. A disk with no byte free left the marks and the saved time stale](../bugs/LD3-a-full-disk-left-the-marks-stale.md) |
 | [LOG2. A range deletion that had waited replied 0 and deleted nothing](../bugs/LOG2-a-range-deletion-that-waited-deleted-nothing.md) |
 | [M1. A shard went on by itself on the word of an image that it had never joined an epoch](../bugs/M1-an-image-said-that-it-never-joined.md) |
 | [M2. The wait for an absent member was too long after a change of leader, and too short after a second power cut](../bugs/M2-the-wait-for-an-absent-member.md) |

@@ -18,15 +18,22 @@ These are the [journal](../README.md)'s pages on the cost of requests, overload,
 
 | Page | Kind | State |
 |---|---|---|
+| [The far beat is 16 ms where packets are dear](../beat-by-the-cost-of-packets.md) | decision | current |
 | [Making a shard cheap](../cheap-shards.md) | decision | current |
+| [Winning back what the marks cost](../cheaper-marks.md) | decision | current |
 | [Using the cores of a machine](../cores-of-a-machine.md) | decision | current |
+| [What a wake-up costs on a virtual machine](../dear-wake-ups.md) | decision | current |
 | [How many shards a new cluster gets](../default-shards.md) | decision | current |
 | [Disk and network: how to issue I/O, and what to compress](../disk-and-network.md) | decision | current |
+| [One look at the doubts for each input](../doubts-in-a-stall.md) | decision | current |
 | [Beats for a cluster whose links are long](../far-links.md) | decision | current |
 | [What is left of a write's cost on owners and backups](../flat-writes.md) | decision | current |
+| [An owner flushes when the gateways' round is in](../flush-when-the-round-is-in.md) | decision | current |
 | [Why seven write nodes stop short of 2 million writes a second](../full-loops.md) | decision | current |
+| [A far round's lookups leave together](../gathered-lookups.md) | decision | current |
 | [What a light load costs](../light-load.md) | decision | current |
 | [One budget for each turn of the loop](../long-turns.md) | decision | current |
+| [One slow tick for what nobody waits for](../one-slow-tick.md) | decision | current |
 | [What the compiler can give](../optimized-packages.md) | decision | current |
 | [Overload without collapse](../overload.md) | decision | current |
 | [What packets cost in the rollout mix](../packets.md) | decision | current |
@@ -40,9 +47,13 @@ These are the [journal](../README.md)'s pages on the cost of requests, overload,
 | [Where the slow seconds of a long hold come from](../slow-seconds.md) | decision | current |
 | [Reads in stages](../staged-reads.md) | decision | current |
 | [Staged writes](../staged-writes.md) | decision | current |
+| [A far stream is known by its rate](../streams-by-rate.md) | decision | current |
+| [What one late process costs a pipeline](../tail-of-pipelines.md) | decision | current |
 | [The last microsecond of a write](../the-last-microsecond.md) | decision | current |
+| [Thin readers stay in the rounds of a far stream](../thin-readers.md) | decision | current |
 | [What the top costs on the rollout mix](../top-cost.md) | decision | current |
 | [What a wide cluster pays for its beats](../wide-clusters.md) | decision | current |
+| [Making a wide cluster's cost follow its load](../width.md) | decision | current |
 | [What is left in the cost and the tail of a write](../write-costs.md) | decision | current |
 | [The floor under a write's p99, and what a record costs](../write-latency-floor.md) | decision | current |
 | [The write path: batching, and what the profiles showed](../write-path.md) | decision | current |
@@ -59,6 +70,7 @@ These are the [journal](../README.md)'s pages on the cost of requests, overload,
 | [The figures of 0.6.0, with long holds](../figures-with-long-holds.md) | figures | of its time |
 | [The final figures of 0.6.0](../final-figures.md) | figures | current |
 | [Release 0.6.0 on real machines](../fleet-of-0.6.0.md) | figures | current |
+| [Release 0.7.0 on real machines](../fleet-of-0.7.0.md) | figures | current |
 | [Two billion keys on real machines](../fleet.md) | figures | of its time |
 | [Release 0.1.0 against its goals of scale](../scaling-of-0.1.0.md) | figures | of its time |
 | [What the steps of the new write path gained, on an idle machine](../speed-step-by-step.md) | figures | of its time |
@@ -71,7 +83,6 @@ These are the [journal](../README.md)'s pages on the cost of requests, overload,
 |---|---|
 | [LIM2: A surge of reads of stored values collapses](../bugs/LIM2-a-surge-of-reads-of-stored-values-collapses.md) | open |
 | [R32, R47. A start in debt, and failures that were never explained](../bugs/R32-R47-a-slow-start-and-failures-never-explained.md) | open |
-| [STV1: A starved cluster serves less than with 0.6.0](../bugs/STV1-a-starved-cluster-serves-less-than-before.md) | open |
 | [U2. A failover takes a write node's debt past its limit](../bugs/U2-a-failover-passes-the-debt-limit.md) | fixed in part |
 | [U3. With thousands of shards, a merge node passed the formula for memory](../bugs/U3-many-shards-pass-the-memory-formula.md) | fixed in part |
 | [XC1. Quick hand-offs outran a backup](../bugs/XC1-quick-hand-offs-outran-a-backup.md) | open |
@@ -95,6 +106,7 @@ These are the [journal](../README.md)'s pages on the cost of requests, overload,
 | [S11. Large reads of one shard used up their node's memory for reads](../bugs/S11-one-shard-uses-up-the-memory-for-reads.md) |
 | [S6. Conditional writes over large deep values take gigabytes on every holder](../bugs/S6-conditional-writes-over-large-deep-values.md) |
 | [S9. Pipelined reads of large values get a false `-CLUSTERDOWN`](../bugs/S9-large-reads-get-a-false-clusterdown.md) |
+| [STV1: A starved cluster serves less than with 0.6.0](../bugs/STV1-a-starved-cluster-serves-less-than-before.md) |
 | [One legal transaction stopped a shard for good (TC1, TC5)](../bugs/TC1-one-transaction-stopped-a-shard.md) |
 | [V12. With a thousand shards, hand-offs came minutes late](../bugs/V12-hand-offs-came-late-with-many-shards.md) |
 | [V16. With default settings, memtables took up to 4 GiB](../bugs/V16-memtables-took-up-to-4-gib.md) |

@@ -47,7 +47,7 @@ These are the [journal](../README.md)'s pages on the simulator, the checkers, an
 
 | Bug | State |
 |---|---|
-| [KB5 and others: Open bugs that were found in the records](../bugs/KB-open-bugs-from-the-records.md) | open |
+| [KB8 and others: Open bugs that were found in the records](../bugs/KB-open-bugs-from-the-records.md) | open |
 | [R67. Seeds waited longer after a lost disk than status asked for](../bugs/R67-seeds-waited-longer-than-status-asked.md) | fixed in part |
 | [R71. The bound for naming a thin link holds on most seeds only](../bugs/R71-a-thin-link-may-first-pass-for-an-outage.md) | open |
 | [R74. `tercet check` missed two planted faults](../bugs/R74-the-check-missed-two-planted-faults.md) | fixed in part |
@@ -70,4 +70,5 @@ These are the [journal](../README.md)'s pages on the simulator, the checkers, an
 | [R77. The test of memory met no fault, and that of overload allowed twice the debt limit](../bugs/R77-the-tests-of-memory-and-debt-were-lax.md) |
 | [R82. A test of scans under writes had been loosened, and others had a new set-up](../bugs/R82-a-test-of-holds-had-been-loosened.md) |
 | [R85. Tests skipped themselves, and the run still passed](../bugs/R85-tests-skipped-themselves.md) |
+| [SEED1. The simulator's audit read old manifests](../bugs/SEED1-the-audit-read-old-manifests.md) |
 | [T1. A walk that missed keys cut the probe short](../bugs/T1-a-missed-walk-cut-the-probe-short.md) |

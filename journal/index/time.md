@@ -36,7 +36,6 @@ These are the [journal](../README.md)'s pages on expiry, remembered versions and
 | [ST2 to ST7. What the fixes of time left, and what they cost](../bugs/ST2-ST7-what-the-fixes-of-time-left.md) | fixed in part |
 | [UC1, UC2, UC6, UC7, UC8, UC11, UC12. Each node trusted its own boot clock](../bugs/UC1-UC2-UC6-UC7-UC8-UC11-UC12-a-boot-clock-was-trusted.md) | fixed in part |
 | [V13: Keys expired late once fast clocks were put right](../bugs/V13-keys-expired-late-after-fast-clocks.md) | fixed in part |
-| [V13: Clocks that no daemon had synced expired keys early](../bugs/V13-unsynced-clocks-were-believed.md) | fixed in part |
 
 ## Fixed bugs
 
@@ -60,6 +59,7 @@ These are the [journal](../README.md)'s pages on expiry, remembered versions and
 | [RC2, RC4, ST1. Steps back that raised no doubt in time](../bugs/RC2-RC4-steps-back-that-raised-no-doubt.md) |
 | [SN1: A confirmation of the time was never saved](../bugs/SN1-a-confirmation-was-never-saved.md) |
 | [UC4, TS1. A doubt about the time changed new deadlines, and `confirm-time` could confirm the wrong clocks](../bugs/UC4-TS1-spans-and-confirmations-in-a-doubt.md) |
+| [V13: Clocks that no daemon had synced expired keys early](../bugs/V13-unsynced-clocks-were-believed.md) |
 | [W4a. A minority of wrong clocks brought deleted keys back](../bugs/W4a-a-minority-of-clocks-decided.md) |
 | [W4b. A short jump of most clocks brought deleted keys back](../bugs/W4b-a-jump-of-most-clocks.md) |
 | [W5. A version was forgotten early, by the time that its deletion took](../bugs/W5-a-slow-commit-shortened-the-time.md) |

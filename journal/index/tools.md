@@ -41,9 +41,6 @@ of the code.
 
 | Bug | State |
 |---|---|
-| [KB2: A second run of a killed import overwrites later writes](../bugs/KB2-a-killed-import-is-run-again.md) | fixed in part |
-| [OT1: A rollback brings back a key that a client has since expired](../bugs/OT1-a-rollback-revives-a-key-that-was-expired.md) | fixed in part |
-| [TB5: Another user's import misses the checkpoint](../bugs/TB5-another-user-misses-an-imports-checkpoint.md) | open |
 | [TOOL3: A busy stream starves a filtered one](../bugs/TOOL3-a-busy-stream-starves-a-filtered-one.md) | open |
 | [TOOL6: The feed shows gaps where the archive has no hole](../bugs/TOOL6-the-feed-shows-gaps-where-the-archive-has-no-hole.md) | open |
 
@@ -57,12 +54,14 @@ of the code.
 | [EY1: An export through a gateway did not say that it read a standby](../bugs/EY1-an-export-through-a-gateway-hid-a-standby.md) |
 | [JO1: An import sent acknowledged rows again](../bugs/JO1-an-import-sent-acknowledged-rows-again.md) |
 | [KB1: A rollback brings back a key that tercet delete has covered](../bugs/KB1-a-rollback-revives-an-erased-key.md) |
+| [KB2: A second run of a killed import overwrites later writes](../bugs/KB2-a-killed-import-is-run-again.md) |
 | [KB6: A rollback leaves a cleared version cleared](../bugs/KB6-a-rollback-leaves-a-version-cleared.md) |
 | [MA3: An import that is resumed loads acknowledged rows again](../bugs/MA3-a-resumed-import-loads-rows-again.md) |
 | [O10. `local down` of a copied folder killed the original cluster](../bugs/O10-a-copy-of-a-local-cluster.md) |
 | [O24. Three slips in reading flags](../bugs/O24-slips-in-reading-flags.md) |
 | [The runbook's upgrade from 0.1.0 stopped at version 2](../bugs/OP3-the-runbook-stopped-at-version-2.md) |
 | [`tercet local up --set` succeeded without making the setting](../bugs/OP5-local-up-ignored-a-setting.md) |
+| [OT1: A rollback brings back a key that a client has since expired](../bugs/OT1-a-rollback-revives-a-key-that-was-expired.md) |
 | [OT2: A rollback trusts the log from when the cluster was a standby](../bugs/OT2-a-rollback-trusts-a-standbys-log.md) |
 | [OT4: A row of CSV that has expired deletes the live key](../bugs/OT4-an-expired-csv-row-deletes-a-key.md) |
 | [R6. `tercet bench` destroyed real values that its sample missed](../bugs/R6-the-bench-overwrote-real-values.md) |
@@ -71,6 +70,7 @@ of the code.
 | [TB1: A repeated import misses its checkpoint](../bugs/TB1-a-repeated-import-misses-its-checkpoint.md) |
 | [TB2: A sliding expiry hinders a rollback](../bugs/TB2-a-sliding-expiry-hinders-a-rollback.md) |
 | [TB3: A failed deletion hinders a rollback](../bugs/TB3-a-failed-deletion-hinders-a-rollback.md) |
+| [TB5: Another user's import misses the checkpoint](../bugs/TB5-another-user-misses-an-imports-checkpoint.md) |
 | [`cluster.sh up` created an empty cluster on hosts with a past](../bugs/TO14-the-script-created-a-second-cluster.md) |
 | [A finished export went back to the last one in a power cut](../bugs/TO9-an-export-vanished-in-a-power-cut.md) |
 | [TOOL1: An import makes Redis evict keys, and reports success](../bugs/TOOL1-an-import-makes-redis-evict.md) |

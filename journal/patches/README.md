@@ -32,6 +32,7 @@ Begin a new patch with a line such as `Base: 016d6a7b. Result: No gain.`, and na
 | [five-beats-by-file](five-beats-by-file.patch) | cdc41916 | Switches and timers for a trial. Racing stays on once it has been set. | [Beats for a cluster whose links are long](../far-links.md) |
 | [flush-by-round-knobs](flush-by-round-knobs.patch) | 98fbd338 | Knobs for the beat of the wall clock, the old hold of replies, other lulls and budgets, and fixed beats. | [An owner flushes when the gateways' round is in](../flush-when-the-round-is-in.md) |
 | [hedge-trials](hedge-trials.patch) | 56e66183 | Switches for trials of hedges. Racing both members, and first cuts with no hold, were not kept. | [What one late process costs a pipeline](../tail-of-pipelines.md) |
+| [heirs-in-a-surge](heirs-in-a-surge.patch) | 06b7e202 | No clear gain. | [SEED2. A surge after a relief takes owners down](../bugs/SEED2-a-surge-after-a-relief-takes-owners-down.md) |
 | [huge-pages-ahead](huge-pages-ahead.patch) | 42c29f1a | No gain on an idle machine. | [Page faults in the event loop](../page-faults.md) |
 | [index-at-the-commit](index-at-the-commit.patch) | 6fa6f339 | No gain on owners, and a loss on backups. | [Staged writes](../staged-writes.md) |
 | [index-only-backups](index-only-backups.patch) | 20382c5 | Built and measured. Not kept. | [What a backup does with the log](../backup-top.md) |
@@ -55,7 +56,7 @@ Begin a new patch with a line such as `Base: 016d6a7b. Result: No gain.`, and na
 | [refuse-under-a-lost-table](refuse-under-a-lost-table.patch) | 2cd7f7f6 | An unfinished attempt to refuse reads beneath a lost table. | [R4. One lost value brought hundreds of other keys' old values back](../bugs/R4-one-lost-value-brought-old-values-back.md) |
 | [removed-fences](removed-fences.patch) | a166cc32 | Removes each fence in turn, to test the checker. | [The checker of commits](../commit-checker.md) |
 | [resting-fetches](resting-fetches.patch) | c5431c1 | A trial of pacing a new member's fetches. Not kept. | [Filling a new backup under load](../catch-up.md) |
-| [rests-by-file](rests-by-file.patch) | 56e66183 | Switches for a trial of standbys, beats and rests. | [What a wake-up costs on a virtual machine](../dear-wake-ups.md) |
+| [rests-by-file](rests-by-file.patch) | 56e66183 | Switches for a trial of standbys, beats and rests. | [What a wake-up costs on a virtual machine](../dear-wake-ups.md); [Release 0.7.0 on real machines](../fleet-of-0.7.0.md) |
 | [rows-lend-too](rows-lend-too.patch) | a1d51116 | Gained nothing. | [U3. With thousands of shards, a merge node passed the formula for memory](../bugs/U3-many-shards-pass-the-memory-formula.md) |
 | [sender-thread](sender-thread.patch) | b27886e1 | A second thread for a full loop's output. Not kept. | [Why seven write nodes stop short of 2 million writes a second](../full-loops.md) |
 | [shed-files-that-never-come](shed-files-that-never-come.patch) | df4dc13e | A failed attempt to relieve a backup on a thin link. | [O52. A backup whose link is too thin for its files never sheds them](../bugs/O52-a-thin-backup-keeps-its-files.md) |
