@@ -21,6 +21,7 @@ These are the [journal](../README.md)'s pages on the simulator, the checkers, an
 | [The check of 0.2.0's promises](../check-of-0.2.0.md) | check | of its time |
 | [The independent check of 0.4.0](../check-of-0.4.0.md) | check | of its time |
 | [The independent check of 0.6.0](../check-of-0.6.0.md) | check | of its time |
+| [The independent check of one standby and far streams](../check-of-one-standby.md) | check | of its time |
 | [Checks that the fixes of 0.3.0 have had, and are still owed](../checks-still-owed.md) | check | of its time |
 | [Checks that could pass wrongly](../checks-that-passed-wrongly.md) | check | of its time |
 | [The code against the documents of Linux, etcd and Redis](../contracts-review.md) | check | of its time |
