@@ -119,3 +119,23 @@ The rest found nothing.
 | Six threads of django-redis's counter, through two reloads and an outage | 27,527 different counts. The six calls in doubt ran once. |
 
 RL7's fix was read, and only its own tests were run.
+
+## The last fixes of the gateway, the audit and a lost standby
+
+A model that had written none of these changes read them. The verdicts rest on reading, and it ran none of their tests.
+Only QR11 and the pause that QR10 leaves were tried, on real processes.
+
+| Change | Verdict |
+|---|---|
+| QR7 and QR8 (1b21a2cd) | Right. Both refuse more, within the old limits of time. QR8's twin after a crash is [CRQ1](bugs/CRQ1-a-second-loss-forgets-a-crash.md), which has its expected failure. |
+| QR9 (1b21a2cd) | Right for its cases. QR10 replaced its lead-in, and kept its tests' assertions. |
+| QR10 (df759182) | Right for its cases, but it **caused [QR11](bugs/QR11-an-older-fence-hides-a-slow-repeat.md),** in which writes run twice that did not before. A slow repeat with a pause still runs twice, too. Both break the promise that a repeat is refused to its end. |
+| Innocent clients after QR9 and QR10 | A remote one that streams may have equal writes refused for up to a minute after the fence has ended. |
+| The new row in the promises' table of refusals | **Weaker** for such clients, since it allows a refusal that the table did not. And the code refuses more than the row says: a client may also have run as many more writes as the lost connection had had refused. That count has no useful bound. |
+| The audit reads the backlog of manifests (bdefa3a0) | Right, and as strict. No limit changed, and it sees new files sooner. It passes over only files that a later manifest on a disk has dropped. It now shares the holder's parser, whose behaviour is the same. |
+| The restored checks (ac969854) | Stricter, all five. 831e04e6 only adds an expected failure. |
+| A lost standby's shards take no turn (ce0ed4f9, 98d75a2f) | Right. Only the pace changes, and the bound on shards that open at one owner still holds. The rule does not ask whether a backup is up to send the log, so with none the owner sends all at once. |
+| Its test got more backups (e3bef247) | Stricter, with the same limit. Its author found that it had passed without the rule. |
+
+The README lacked CRQ1 and QR6, and both lists of known issues lacked what QR10 leaves. They now have these, and QR11.
+QR10's remainder and QR11 still need their expected failures in `tests/known`.

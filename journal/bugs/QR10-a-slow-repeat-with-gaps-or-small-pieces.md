@@ -1,6 +1,6 @@
 # QR10. A slow repeat with gaps or small pieces ran twice
 
-Area: gateway. Kind: bug. State: fixed.
+Area: gateway. Kind: bug. State: fixed in part.
 
 **Found by** a sweep of `GatewayLostCalls`, in one of about 330 runs, and by trying the lead of [QR9](QR9-a-slow-repeat-got-to-its-lost-writes-too-late.md). All three cases were shown in the simulator only.
 
@@ -23,3 +23,5 @@ This one rule replaces QR9's lead-in, and passes all of its tests. And unless th
 It looks through the fences at each piece.
 
 **What is left.** A repeat that takes over ten seconds, and pauses for 400 ms or comes wholly in small pieces, looks like new calls.
+On real processes, a repeat's `INCR` ran twice behind 12 s of reads and a pause of 600 ms, and was refused with no pause. `tests/known` has no test of that yet.
+The fix also caused [QR11](QR11-an-older-fence-hides-a-slow-repeat.md).
