@@ -1,6 +1,6 @@
 # Release 0.6.0 on real machines
 
-Area: speed. Kind: figures. State: current.
+Area: speed. Kind: figures. State: current. [Release 0.7.0](fleet-of-0.7.0.md) has the latest run.
 
 ## The questions
 

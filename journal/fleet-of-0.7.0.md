@@ -78,3 +78,105 @@ four times the links at each gateway. The hosts' clocks lay within 4 ms of each 
 
 Trial 2 had a quarter of the width, and four times too many gateways for its load. What do a write's CPU and a pipeline's
 tail come to at the full size, with 48 owners and 2 billion keys? And does one standby for each owner bear run 4's faults there?
+
+## Run 5: the full size (9f129dd2 with 98fbd338)
+
+It had the shape, the load and the faults of [run 4](fleet-of-0.6.0.md): 117 machines with 313 cores in three zones, 48 write
+nodes, 21 merge nodes, 48 backups, 15 application hosts, 256 shards and 2 billion keys. The program was a plain build with default
+settings and TLS. It lacked the later fixes of the gateway's fences, and the prompt repair of a lost standby. It ran once, and took
+150 core-hours with the three further kills below.
+
+**These were other machines than run 4's, and quieter ones.** The hypervisor withheld 10 cores, against 20 to 29, and a bare round
+trip took 2.5 ms against 3.5. So the gains below are flattered, above all those in latency. Only trial 2 had both programs on the same machines.
+
+**It held 2,001,163 writes a second for ten minutes through five faults and two joins, with no error of any kind and no wrong
+answer. It missed every target for speed,** though all came nearer.
+
+| Measure | Run 4 | Run 5 | Target |
+|---|---|---|---|
+| µs a write at 607,000 a second | 86 | 65 | 50 |
+| At 2 million, before any fault; over the ten minutes | 31; 33 | 27; 29 | 22 |
+| A pipelined write's p50; p99 at 607,000, ms | 60; 262 | 35; 61 | |
+| At 2 million, before any fault | 110; 1,966 | 51; 238 | 50; 200 |
+| Over the ten minutes | 99; 1,130 | 56; 967 | 50; 200 |
+| A lone write over the ten minutes | 25; 111 | 14; 48 | |
+| A read; a backup's read, p99 | 508; 352 | 270; 90 | |
+| A write machine is killed: the median host's pause, s | 1.19 | **2.87**, and later 0.86, 1.23 and 1.52 | No slower |
+
+### Where the time went
+
+A write needs two round trips and a sync, which is 6 ms at these machines' medians. A pipeline with a lookup needs three, or 8.5 ms.
+The least CPU for a write is 3.7 µs.
+
+| Phase | The limit | Measured | Half; 90%; the last, or p50; p99 |
+|---|---|---|---|
+| Preload, on 15 generators, with the saving of their state | 125 s | 392 s | 353; 388; 392 s |
+| A bare round trip in the surge | | | 2.5; 9 ms |
+| A lone write, at 607,000 a second | 5 ms | | 11; 27 ms |
+| A pipelined write then | 7 ms, 3.7 µs | 65 µs | 35; 61 ms |
+| A lone write in the surge | 6 ms | | 14; 48 ms |
+| A pipelined write then | 8.5 ms, 3.7 µs | 29 µs | 56; 967 ms |
+| A read; from a backup | 5 ms | | 42; 270 and 33; 90 ms |
+| A `RANGE` | | | 102; 696 ms |
+| A write machine is killed | A pause of 0.3 s | 2.87 s on the median host | 60; 2,490 ms |
+| A backup is cut off silently, until the power cut | | 0.18 s | 52; 291 ms |
+| A merge node is frozen for 30 s | | 0.28 s | 55; 209 ms |
+| The leading controller and its etcd member are killed | | 0.31 s | 52; 199 ms |
+| Three write machines join, and have their shares within 7 s | | 0.78 s | 56; 389 ms |
+| A merge node is killed | | 0.28 s | 52; 166 ms |
+| Three merge nodes have joined | | | 73; 1,737 ms |
+
+| In the surge before any fault, % of the time | Write nodes | Backups | Merge nodes | Gateways' hosts |
+|---|---|---|---|---|
+| The loop computes | 29 | 17 | 17 | |
+| The loop is in the kernel | 8 | 7 | 10 | |
+| The loop is ready, and waits for a core (run 4) | 8 (28) | 6 (12) | 9 (14) | |
+| The loop waits for input | 55 | 70 | 64 | |
+| The disk is busy, beside the loop | 19 | 8 | 9 | 0 |
+| The hypervisor withholds the machine's cores | 3 | 3 | 5 | 3 |
+| Cores used by Tercet (run 4) | 20.6 (25.8) | 15.4 (17.9) | 9.3 (10.7) | 7.9 (7.5) |
+| The same at 607,000 a second | 18.4 (25.1) | 9.4 (13.0) | 6.2 (8.3) | 5.4 (5.3) |
+| Cores used by the machines in all, with their tunnels | 42 of 96 | 33 of 96 | 16 of 42 | 26 of 60 |
+
+[The summary](../benchmarks/results/fleet-0.7.0-run5.json) has every phase.
+
+### Why the last were last
+
+**They waited for a starved machine.** The median second had a p99 of 178 ms. Fifty seconds of 600 had over 500, and those make
+the p99 of the whole. We looked at the machines' use in five of the worst spells. In each, some machines had 28 to 51% of their
+time stolen. The worst spell with no fault, a pause of 2.7 s, was one owner whose commits took 1.2 s while a third of its machine was
+withheld. [The judge](weak-machines.md) took the shards from another write machine three times, and from a backup, but a third is below its threshold.
+
+**A pipeline still takes four times a lone write,** since both have become quicker. At the everyday rate, where little stalls, it
+takes 35 ms. Half a round of 16 ms, the gathering of lookups and the lull before a flush make 12 to 14 of those.
+
+### The kill that took 2.9 s
+
+A backup had half of its time stolen just then, and the judge found it unwell eight seconds later. An heir that is replaying fetches
+the log from a backup, and sends its lookups and reads to the first backup that it does not suspect. We infer that one heir was
+bound to that machine. We did not confirm it.
+
+So we asked whether every kill is that slow, and killed three more write machines under the surge, 20 s apart. The median host paused
+for 0.86, 1.23 and 1.52 s, with no error. Heirs replayed for 1.2 to 3.4 s, and asked a backup 800 to 12,000 times meanwhile.
+**So a failover is about as quick as run 4's one kill, and we can't say that none got slower.** Its heirs depend on a backup for longer
+than those that had the log. Hedging those reads, as [other lookups](tail-of-pipelines.md) are, is the next thing to try.
+
+### After the power cut
+
+All servers were cut off under the full load, from second 655 to 661, and started from 669 to 672. All shards served at 675, and
+**the full rate of writes was back at 676.** Run 4's writes had stayed refused until its load ended. Status was healthy at 760.
+Then 20.0 million keys were read back from owners and from backups, and all were right. As before, only the logs lost their unsynced writes.
+
+## What stands in the way
+
+1. **The write nodes' cost still follows the width:** 18.4 cores at 607,000 writes a second, and 20.6 at 2 million. One owner in
+   the surge flushed only 90 times a second, and yet woke 2,900 times, sent 1,670 frames to other nodes, and answered 15 gateways. Of
+   those frames 590 were batches of keys, for 2,700 keys. Rounds that arrive spread over milliseconds are not gathered well, and we have no
+   count of the other frames on these machines. Trial 2's owners had the same load and links, and took a fifth less.
+2. **Holders are half of all CPU.** A backup woke 2,500 times a second and its readers 1,000, for 1,050 reads. A merge node woke 2,400
+   and 1,700 times. At this size most reads miss the cache, and each batch of them crosses to a worker and back. Backups also
+   ask an owner about each read. [A patch](thin-readers.md) that serves those from owners cut their sends by a third.
+3. **A wake-up costs about 100 µs here,** of which [a fifth is TLS](dear-wake-ups.md). The same program on one machine takes 7 µs a write.
+4. **A stalled owner holds every pipeline.** Replies keep their order, and only one node may decide a shard's writes. With 48
+   owners on such machines one is often stalled.
+5. **Latency and CPU now pull apart.** The long beat saves 5% and costs 13 ms in the surge. Without it the p50 would meet its target.

@@ -1,3 +1,48 @@
 # Making a wide cluster's cost follow its load
 
 Area: speed. Kind: decision. State: current.
+
+**Result.** An owner sends under half of the packets that it did, or a quarter where they are dear. On the same 32 machines a write
+takes 23 to 38% less CPU at the everyday rate, and 17 to 28% less in the surge. **At the full size every target was missed.**
+[The fleet's page](fleet-of-0.7.0.md) has those runs, and what stands in the way.
+
+## The problem
+
+On [117 machines](fleet-of-0.6.0.md), 0.6.0 took 86 µs for a write at the everyday rate and 33 in the surge, against 6 on one
+machine. Once every link is used in every beat, only 6% of an owner's packets follow its load.
+
+## The steps
+
+Each gain is by itself, on a rig that runs a wide cluster as real processes on one machine, with time slowed twelvefold, 2 ms each
+way and syncs of 1 ms. The steps were built side by side, so each page has its own baseline, and the gains don't add up.
+
+| Step | Gain for an owner | Price |
+|---|---|---|
+| [One standby](one-standby.md) | 47% fewer sends | [Heirs fetch the log](heirs-fetch-the-log.md), and replay for five times as long. Two deaths within one change of epoch stop all of an owner's shards, and not an eighth |
+| [Flush when the round is in](flush-when-the-round-is-in.md) | A pipelined write takes 1 to 9 ms less | A fifth more wake-ups |
+| [Know a stream by its rate](streams-by-rate.md) | A quarter fewer sends in a thin stream | 9 ms for its writes |
+| [Thin readers keep to the rounds](thin-readers.md) | 37% fewer sends | 10 to 20 ms for a pool's reads |
+| [Gathered lookups](gathered-lookups.md) | 9 to 46% fewer batches of keys | 0.5 to 2 ms |
+| [One slow tick](one-slow-tick.md) | A third fewer sends. A backup wakes under half as often | The third copy trails by up to 150 ms |
+| [A beat of 16 ms where packets are dear](beat-by-the-cost-of-packets.md) | Two fifths fewer sends | 6 ms, or 13 in the fleet's surge |
+| [Earlier hedges](tail-of-pipelines.md) | A third off the p99 beside stalling disks or holders | None showed |
+| [Longer rests](dear-wake-ups.md), not kept | 3% of the CPU | 5 to 8 ms |
+
+RIG
+
+## What we got wrong
+
+- **We took packets for the cost.** The plan's patch halved them and saved a tenth of the CPU. A profile on real machines showed that
+  wake-ups count, and that four reads in a hundred writes caused as many as all the writes.
+- **The rig's links are all alike.** On real machines a few gateways were near their owners, and undid the long beat for everybody.
+- **We expected less load to end the stalls.** Owners now wait for a core 8% of the time and not 28, on quieter machines. The median
+  halved. But the slowest 1% still follow whichever machine its hypervisor is starving.
+- **We scaled trial 2 by four and expected 50 µs.** The full size took 65. Its owners and holders each cost a fifth to a half more
+  than at a quarter of the width, with the same load on each link.
+
+## Failures that are not explained
+
+- In one run of the tests on real processes, a backup ended 11 s after its start, before any fault, with no line in its log and
+  none in the kernel's. It was in `test_copies_are_restored_with_no_operator`, on cdfcf69d. Other programs on that machine were killing
+  their own nodes by process id meanwhile, and ids were being reused within minutes. We could not tell a crash from a stray signal.
+- `test_a_crash_that_has_been_fenced_counts_at_no_later_start` failed once on busy cores, by refusing writes needlessly.
