@@ -31,7 +31,7 @@ turn were left out. No answer was wrong.
 | A beat of 32 ms, and rests of 4 | 56, 53 | 31, 28 | 60; 100 and 59; 94 | 66; 120 and 76; 152 |
 
 **Halving an owner's packets saved only a tenth of the CPU.** The cost lay in [wake-ups](dear-wake-ups.md), and half of it
-stayed at any beat. An owner sent 664 batches of keys a second for 773 keys, and reads were served at once. That changed the
+stayed at any beat. An owner sent 664 batches of keys a second for at most 773 keys, and reads were served at once. That changed the
 plan: thin readers, lookups and timers got as much work as the beat.
 
 ## The question for trial 2
@@ -145,10 +145,10 @@ The least CPU for a write is 3.7 µs.
 **They waited for a starved machine.** The median second had a p99 of 178 ms. Fifty seconds of 600 had over 500, and those make
 the p99 of the whole. We looked at the machines' use in five of the worst spells. In each, some machines had 28 to 51% of their
 time stolen. The worst spell with no fault, a pause of 2.7 s, was one owner whose commits took 1.2 s while a third of its machine was
-withheld. [The judge](weak-machines.md) took the shards from another write machine three times, and from a backup, but a third is below its threshold.
+withheld. [The judge](weak-machines.md) took the shards from another write machine twice, and from a backup, but found nothing wrong with that one.
 
 **A pipeline still takes four times a lone write,** since both have become quicker. At the everyday rate, where little stalls, it
-takes 35 ms. Half a round of 16 ms, the gathering of lookups and the lull before a flush make 12 to 14 of those.
+takes 35 ms. By reasoning, half a round of 16 ms, the gathering of lookups and the lull before a flush make 12 to 14 of those.
 
 ### The kill that took 2.9 s
 
@@ -171,12 +171,12 @@ Then 20.0 million keys were read back from owners and from backups, and all were
 
 1. **The write nodes' cost still follows the width:** 18.4 cores at 607,000 writes a second, and 20.6 at 2 million. One owner in
    the surge flushed only 90 times a second, and yet woke 2,900 times, sent 1,670 frames to other nodes, and answered 15 gateways. Of
-   those frames 590 were batches of keys, for 2,700 keys. Rounds that arrive spread over milliseconds are not gathered well, and we have no
-   count of the other frames on these machines. Trial 2's owners had the same load and links, and took a fifth less.
+   those frames 590 were batches of keys, for at most 2,700 keys. Rounds that arrive spread over milliseconds are not gathered well, and we have no
+   count of the other frames on these machines. At the everyday rate, trial 2's owners had the same load and links, and took about a quarter less.
 2. **Holders are half of all CPU.** A backup woke 2,500 times a second and its readers 1,000, for 1,050 reads. A merge node woke 2,400
    and 1,700 times. At this size most reads miss the cache, and each batch of them crosses to a worker and back. Backups also
    ask an owner about each read. [A patch](thin-readers.md) that serves those from owners cut their sends by a third.
 3. **A wake-up costs about 100 µs here,** of which [a fifth is TLS](dear-wake-ups.md). The same program on one machine takes 7 µs a write.
 4. **A stalled owner holds every pipeline.** Replies keep their order, and only one node may decide a shard's writes. With 48
    owners on such machines one is often stalled.
-5. **Latency and CPU now pull apart.** The long beat saves 5% and costs 13 ms in the surge. Without it the p50 would meet its target.
+5. **Latency and CPU now pull apart.** The long beat saves 5% and costs 13 ms in the surge. Without it the p50 would probably meet its target.

@@ -37,8 +37,8 @@ RIG
 - **The rig's links are all alike.** On real machines a few gateways were near their owners, and undid the long beat for everybody.
 - **We expected less load to end the stalls.** Owners now wait for a core 8% of the time and not 28, on quieter machines. The median
   halved. But the slowest 1% still follow whichever machine its hypervisor is starving.
-- **We scaled trial 2 by four and expected 50 µs.** The full size took 65. Its owners and holders each cost a fifth to a half more
-  than at a quarter of the width, with the same load on each link.
+- **We scaled trial 2 by four and expected 50 µs.** The full size took 65. Its owners and backups each cost a third to a half more
+  than at a quarter of the width, and its merge nodes twice as much, though each had about the same load.
 
 ## Failures that are not explained
 
