@@ -28,7 +28,18 @@ way and syncs of 1 ms. The steps were built side by side, so each page has its o
 | [Earlier hedges](tail-of-pipelines.md) | A third off the p99 beside stalling disks or holders | None showed |
 | [Longer rests](dear-wake-ups.md), not kept | 3% of the CPU | 5 to 8 ms |
 
-RIG
+## All steps on the rig
+
+This is the rig at its full width: 96 owners, 96 backups, 45 merge nodes and nine gateways, on twelve cores that were 21 to 49% busy.
+The program is cdfcf69d, with three turns of a second at each rate, and no wrong answer. The figures of 0.6.0 are the plan's, from an earlier day.
+
+| For an owner with 1,500; 5,000 writes a second | 0.6.0 | Target | Now |
+|---|---|---|---|
+| Packets a second | 3,290; 4,415 | 1,350; 1,800 | 1,260, 1,258, 1,472; 1,675, 1,669, 1,677 |
+| A pipelined write's p50, ms | 24 at 5,000 | 19 | 17.9, 17.4, 18.7; **20.7, 20.5, 20.2** |
+| Packets at 5,000, if each costs 50 µs (one turn) | | Under 1,100 | 969, at a p50 of 25.9 |
+
+The packets' target is met in five turns of six. The median misses its target by 1.5 ms at 5,000.
 
 ## What we got wrong
 

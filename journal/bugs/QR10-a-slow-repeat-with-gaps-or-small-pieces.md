@@ -23,5 +23,5 @@ This one rule replaces QR9's lead-in, and passes all of its tests. And unless th
 It looks through the fences at each piece.
 
 **What is left.** A repeat that takes over ten seconds, and pauses for 400 ms or comes wholly in small pieces, looks like new calls.
-On real processes, a repeat's `INCR` ran twice behind 12 s of reads and a pause of 600 ms, and was refused with no pause. `tests/known` has no test of that yet.
-The fix also caused [QR11](QR11-an-older-fence-hides-a-slow-repeat.md).
+On real processes, a repeat's `INCR` ran twice behind 12 s of reads and a pause of 600 ms, and was refused with no pause. `test_a_slow_repeat_that_pauses_does_not_run` is its expected failure.
+The fix also caused [QR11](QR11-an-older-fence-hides-a-slow-repeat.md), which is mended.

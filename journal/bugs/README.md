@@ -58,7 +58,6 @@ Each page says what was tried, or that nothing was. The [README](../../docs/know
 | TOOL3 | [A busy stream starves a filtered one](TOOL3-a-busy-stream-starves-a-filtered-one.md) |
 | TOOL6 | [The feed shows gaps where the archive has no hole](TOOL6-the-feed-shows-gaps-where-the-archive-has-no-hole.md) |
 | CRQ1 | [A second loss forgets a crash](CRQ1-a-second-loss-forgets-a-crash.md) |
-| QR11 | [An older fence hides a slow repeat from a newer one](QR11-an-older-fence-hides-a-slow-repeat.md) |
 
 ## Fixed in part
 
@@ -745,6 +744,7 @@ Many of these pages end with a narrower case that is left.
 | QR7 | [A versioned write passed the doubt of a long call](QR7-a-versioned-write-passed-a-long-calls-doubt.md) |
 | QR8 | [A lost `MULTI` hid that a repeat was refused](QR8-a-lost-multi-hid-a-refused-repeat.md) |
 | QR9 | [A slow repeat got to its lost writes too late](QR9-a-slow-repeat-got-to-its-lost-writes-too-late.md) |
+| QR11 | [An older fence hides a slow repeat from a newer one](QR11-an-older-fence-hides-a-slow-repeat.md) |
 | RL7 | [A connection that was being handed over was in no list](RL7-a-connection-in-transit-was-in-no-list.md) |
 | STV1 | [A starved cluster serves less than with 0.6.0](STV1-a-starved-cluster-serves-less-than-before.md) |
 | REC4 | [Two reloads, or a revocation, widened a quarantine to all users](REC4-reloads-widened-a-quarantine-to-all-users.md) |

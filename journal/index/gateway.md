@@ -79,7 +79,6 @@ writes.
 | [OV1. The door refuses bulk loads, and backlogs that a gateway should wait out](../bugs/OV1-the-door-refuses-bulk-loads-and-short-backlogs.md) | fixed in part |
 | [PR1 to PR5. The sender's fence refused innocent writes, and let one pass a refusal](../bugs/PR1-PR5-the-fence-refused-innocent-writes.md) | fixed in part |
 | [QR10. A slow repeat with gaps or small pieces ran twice](../bugs/QR10-a-slow-repeat-with-gaps-or-small-pieces.md) | fixed in part |
-| [QR11. An older fence hides a slow repeat from a newer one](../bugs/QR11-an-older-fence-hides-a-slow-repeat.md) | open |
 | [QR3. A probe quarantines a finished batch](../bugs/QR3-a-probe-quarantines-a-finished-batch.md) | fixed in part |
 | [QR6. A long remote pipeline passed its refusal](../bugs/QR6-a-long-remote-pipeline-passed-its-refusal.md) | fixed in part |
 | [R61. "Stock clients work unchanged" had more exceptions](../bugs/R61-more-exceptions-among-stock-clients.md) | fixed in part |
@@ -176,6 +175,7 @@ writes.
 | [PL1. After a crash, another write hid a lost watch](../bugs/PL1-after-a-crash-another-write-hid-a-lost-watch.md) |
 | [PL4. A killed client's held writes ran](../bugs/PL4-a-killed-clients-held-writes-ran.md) |
 | [QR1. A busy ioredis program counted twice](../bugs/QR1-a-busy-ioredis-program-counted-twice.md) |
+| [QR11. An older fence hides a slow repeat from a newer one](../bugs/QR11-an-older-fence-hides-a-slow-repeat.md) |
 | [QR2. A first write waited for an idle connection](../bugs/QR2-a-first-write-waited-for-an-idle-connection.md) |
 | [QR4. Late refusals renewed the quarantine](../bugs/QR4-late-refusals-renewed-the-quarantine.md) |
 | [QR5. A second loss forgets the first](../bugs/QR5-a-second-loss-forgets-the-first.md) |

@@ -129,7 +129,8 @@ ConnectionTracker::Seam ConnectionTracker::FindSeam(uint64_t bytes) const {
 // A repeat is mostly refused, but for the writes that its lost call never got out.
 bool ConnectionTracker::ResemblesRepeat() const {
   if (attempt_.refused > attempt_.admitted) return true;
-  const std::optional<uint64_t> unsent = quarantine_.UnsentFor(sender_, attempt_.began, context_.now);
+  const std::optional<uint64_t> unsent =
+      quarantine_.UnsentFor(sender_, attempt_.began, attempt_.unrefused_at, context_.now);
   return unsent && attempt_.admitted <= attempt_.refused + *unsent;
 }
 
@@ -192,6 +193,7 @@ void ConnectionTracker::OnInput(uint64_t bytes, bool at_rest, Duration waited) {
   const bool large = follows_piece || Pipelines() || (seam == Seam::kEither && attempt_.surplus_bytes >= kLeastPiece);
   const bool goes_on = large && rest < kStalledAfter;
   if (local_ || !goes_on || !ResemblesRepeat()) attempt_ = {now};
+  if (attempt_.refused == 0) attempt_.unrefused_at = now;
   attempt_.surplus_bytes = std::max(attempt_.surplus_bytes + bytes, kLeastPiece) - kLeastPiece;
   first_call_ &= now < first_call_until_ || (follows_piece && goes_on && attempt_.refused > 0);
   call_began_at_ = now;
@@ -511,7 +513,8 @@ void ConnectionTracker::Export(ConnectionState& state) {
                       .first_call = first_call_,
                       .first_call_until = first_call_until_.time_since_epoch(),
                       .surplus_bytes = attempt_.surplus_bytes,
-                      .repeated = attempt_.repeated};
+                      .repeated = attempt_.repeated,
+                      .unrefused_at = attempt_.unrefused_at.time_since_epoch()};
   requests_.written().Export(*state.trail);
 }
 
@@ -530,6 +533,7 @@ void ConnectionTracker::Follow(const Trail& trail) {
   input_at_ = Instant(trail.input_at);
   pause_ended_at_ = Instant(trail.pause_ended_at);
   attempt_ = {Instant(trail.attempt_began_at), trail.admitted, trail.refused, trail.repeated, trail.surplus_bytes};
+  attempt_.unrefused_at = std::max(attempt_.began, Instant(trail.unrefused_at));
   first_call_ = trail.first_call;
   first_call_until_ = Instant(trail.first_call_until);
 }

@@ -46,6 +46,8 @@ class ConnectionTracker {
     uint64_t refused = 0;        // and all that it has not.
     uint64_t repeated = 0;       // Those of them that equal a lost one.
     uint64_t surplus_bytes = 0;  // What its pieces have had beyond kLeastPiece each.
+    // When its last piece began that follows no refusal. A repeat may have begun with any piece up to that one.
+    Instant unrefused_at = began;
   };
 
   // `stream` must last until OnEnd.

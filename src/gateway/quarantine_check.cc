@@ -160,7 +160,7 @@ bool QuarantineCheck::CoversCall(Instant raised, Instant until, Instant now, uin
                                  uint64_t unsent) const {
   if (now < until) return true;
   const ConnectionTracker::Attempt& attempt = connection_tracker_.attempt();
-  return attempt.began >= raised - SenderQuarantine::kLongestWait && attempt.began < until &&
+  return attempt.unrefused_at >= raised - SenderQuarantine::kLongestWait && attempt.began < until &&
          now < until + SenderQuarantine::kLongestCall && attempt.repeated < lost_writes + unsent &&
          attempt.admitted <= attempt.refused + unsent + resp::kMaxCommandsInFlight;
 }

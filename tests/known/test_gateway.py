@@ -129,3 +129,21 @@ print(*[replies.readline().decode().split()[0] for _ in range(3)][1:])
 """)
     assert first == "-UNCERTAIN"
     promised(second != ":1", "a write passed a refused one")
+
+
+@known("QR10", seconds=25)
+def test_a_slow_repeat_that_pauses_does_not_run(tmp_path):
+    replies = batch_from_afar(tmp_path, """
+lost = connect()[0]
+lost.sendall(b"INCR k\\r\\n" * 200 + b"GET ")
+time.sleep(0.5)
+lost.shutdown(socket.SHUT_RDWR)
+client, replies = connect()
+for piece in range(121):
+    time.sleep(0.1 if piece < 120 else 0.6)
+    client.sendall(b"GET absent\\r\\n" * 100 if piece < 120 else b"INCR k\\r\\n" * 100)
+    last = [replies.readline() for _ in range(100)]
+print(last[0].decode().split()[0])
+""")
+    assert replies[0] in ("-UNCERTAIN", ":201")
+    promised(replies[0] == "-UNCERTAIN", "an INCR counted twice")

@@ -78,6 +78,7 @@ struct Trail {
   uint64_t unsent = 0;
   uint64_t surplus_bytes = 0;
   uint64_t repeated = 0;
+  Duration unrefused_at{};
 };
 
 }  // namespace tercet::gateway

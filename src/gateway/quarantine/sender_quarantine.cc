@@ -146,11 +146,12 @@ uint64_t SenderQuarantine::UnsentOf(const Fence& fence) const {
   return detail != nullptr ? detail->unsent.load() : 0;
 }
 
-std::optional<uint64_t> SenderQuarantine::UnsentFor(const Sender& sender, Instant began, Instant now) const {
+std::optional<uint64_t> SenderQuarantine::UnsentFor(const Sender& sender, Instant earliest, Instant latest,
+                                                    Instant now) const {
   std::optional<uint64_t> most;
   for (const Fence& fence : all()) {
     if (fence.kind != Kind::kWrote || !fence.MayBeOf(sender) || IsLenient(fence)) continue;
-    if (began >= fence.raised.load() - kLongestWait && began < fence.until.load() && now < fence.forgotten_at())
+    if (latest >= fence.raised.load() - kLongestWait && earliest < fence.until.load() && now < fence.forgotten_at())
       most = std::max(most.value_or(0), UnsentOf(fence));
   }
   return most;

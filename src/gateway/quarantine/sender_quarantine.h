@@ -151,8 +151,9 @@ class SenderQuarantine {
   uint64_t CountOf(const Fence& fence) const;
   // At least as many as the other writes of their calls, which it lets pass.
   uint64_t UnsentOf(const Fence& fence) const;
-  // The same for a repeat that `began` then, whichever lost call it is of. Empty if it began under no fence for writes.
-  std::optional<uint64_t> UnsentFor(const Sender& sender, Instant began, Instant now) const;
+  // The same for a repeat that began between these times, whichever lost call it is of. Empty if no fence for writes
+  // stood then.
+  std::optional<uint64_t> UnsentFor(const Sender& sender, Instant earliest, Instant latest, Instant now) const;
   bool IsLenient(const Fence& fence) const;
   void OnRefused(const Fence& fence, Instant now);
 
