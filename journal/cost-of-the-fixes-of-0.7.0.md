@@ -9,6 +9,8 @@ was too noisy for that to show that the fixes are free.** The hypervisor withhel
 0.6.0's own runs differ by 18%. In the quietest run of each, 0.7.0 made 4% fewer. **One run of 0.7.0 collapsed,** and we
 don't know why. No run of either kept a write p99 of 25 ms.
 
+[A later comparison](one-machine-after-width.md) has packaged builds on quieter machines, after the work on width.
+
 ## Method
 
 The commits are e838c61a (0.6.0) and 0c80a7f5 (0.7.0). Both are plain builds of `make`, without a profile, so their figures

@@ -72,6 +72,7 @@ These are the [journal](../README.md)'s pages on the cost of requests, overload,
 | [Release 0.6.0 on real machines](../fleet-of-0.6.0.md) | figures | current |
 | [Release 0.7.0 on real machines](../fleet-of-0.7.0.md) | figures | current |
 | [Two billion keys on real machines](../fleet.md) | figures | of its time |
+| [One machine after the work on width](../one-machine-after-width.md) | figures | current |
 | [Release 0.1.0 against its goals of scale](../scaling-of-0.1.0.md) | figures | of its time |
 | [What the steps of the new write path gained, on an idle machine](../speed-step-by-step.md) | figures | of its time |
 | [Overload](../details/overload.md) | reference | as of 016d6a7b |
