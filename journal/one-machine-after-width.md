@@ -68,6 +68,20 @@ groups of results suggest a state that begins and then lasts. That is a guess.
 
 The manual keeps the figures of 0.6.0, because these two series disagree.
 
+## The work on width by itself
+
+To narrow that down, a third machine ran 56e66183, which has 0.7.0's first fixes and none of this work, in turns with a95467fa. They
+were plain builds, at 550,000 writes a second for 30 s, with five runs each. No run had over 0.5 core-seconds stolen.
+
+| | 56e66183 | a95467fa |
+|---|---|---|
+| Thousand writes per core-second | 151, 140, 156, 141, 151 | 143, 151, 140, 150, 144 |
+| Write p99, ms | 19.5, 20.0, 22.0, 30.2, 19.5 | 20.7, 24.1, 20.7, 20.0, 21.2 |
+
+The ratio of medians is 0.96, and of means 0.98. That is within the first program's own range, so **this work does not explain a
+loss of 14% on a quiet machine.** It may still cost more when time is stolen, since hedges now come sooner. And the gateway's cheaper
+marks did not show here. Whether 0.7.0 is behind 0.6.0 stays open: one series says so, and the other does not.
+
 ## Short runs
 
 After each hold, a new cluster of the same shape took these loads from `tercet bench --meters 10k --warmup 1s`, through its gateway.

@@ -4,7 +4,8 @@ Area: speed. Kind: decision. State: current.
 
 **Result.** An owner sends under half of the packets that it did, or a quarter where they are dear. On the same 32 machines a write
 takes 23 to 38% less CPU at the everyday rate, and 17 to 28% less in the surge. **At the full size every target was missed.**
-[The fleet's page](fleet-of-0.7.0.md) has those runs, and what stands in the way.
+[The fleet's page](fleet-of-0.7.0.md) has those runs, and what stands in the way. [One machine](one-machine-after-width.md) may be up to
+14% behind 0.6.0.
 
 ## The problem
 
