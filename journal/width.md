@@ -57,4 +57,7 @@ The packets' target is met in five turns of six. The median misses its target by
 - In one run of the tests on real processes, a backup ended 11 s after its start, before any fault, with no line in its log and
   none in the kernel's. It was in `test_copies_are_restored_with_no_operator`, on cdfcf69d. Other programs on that machine were killing
   their own nodes by process id meanwhile, and ids were being reused within minutes. We could not tell a crash from a stray signal.
-- `test_a_crash_that_has_been_fenced_counts_at_no_later_start` failed once on busy cores, by refusing writes needlessly.
+- On a95467fa, the Unix socket's case of `test_a_load_that_closes_its_sending_side_while_the_gateway_is_behind_stops_no_other_write`
+  failed once: all five writes of its bystander were refused. We first guessed that input which waits in the socket makes a hang-up look
+  late. [A patch](patches/count-waiting-input.patch) mends that, but five tries to provoke it failed, so it is out. The likelier cause is that
+  the case before it sends the same five writes, and that its connection's orderly close was taken for a loss. The test is unchanged.

@@ -745,6 +745,7 @@ Many of these pages end with a narrower case that is left.
 | QR8 | [A lost `MULTI` hid that a repeat was refused](QR8-a-lost-multi-hid-a-refused-repeat.md) |
 | QR9 | [A slow repeat got to its lost writes too late](QR9-a-slow-repeat-got-to-its-lost-writes-too-late.md) |
 | QR11 | [An older fence hides a slow repeat from a newer one](QR11-an-older-fence-hides-a-slow-repeat.md) |
+| CRQ2 | [A stop did not say that its quarantine had ended](CRQ2-a-stop-did-not-say-that-its-quarantine-had-ended.md) |
 | RL7 | [A connection that was being handed over was in no list](RL7-a-connection-in-transit-was-in-no-list.md) |
 | STV1 | [A starved cluster serves less than with 0.6.0](STV1-a-starved-cluster-serves-less-than-before.md) |
 | REC4 | [Two reloads, or a revocation, widened a quarantine to all users](REC4-reloads-widened-a-quarantine-to-all-users.md) |

@@ -124,6 +124,7 @@ writes.
 | [CM6. An export broke RESP3](../bugs/CM6-an-export-broke-resp3.md) |
 | [CM8. One `CONFIG GET` stalled a gateway, or felled a node](../bugs/CM8-one-config-get-felled-a-node.md) |
 | [CN1. A revoked login made redis-py repeat a pipeline](../bugs/CN1-a-revoked-login-made-redis-py-repeat.md) |
+| [CRQ2. A stop did not say that its quarantine had ended](../bugs/CRQ2-a-stop-did-not-say-that-its-quarantine-had-ended.md) |
 | [FK3. A pipeline from afar or through a proxy lost its start](../bugs/FK3-a-proxied-pipeline-lost-its-start.md) |
 | [FW3. A fault made django-redis count by itself](../bugs/FW3-a-fault-made-django-redis-count-by-itself.md) |
 | [GA1. A check-and-set loop added twice](../bugs/GA1-a-check-and-set-loop-added-twice.md) |

@@ -21,6 +21,7 @@ Begin a new patch with a line such as `Base: 016d6a7b. Result: No gain.`, and na
 | [buffered-log](buffered-log.patch) | c670876 | Lost to direct writes. | [Disk and network: how to issue I/O, and what to compress](../disk-and-network.md) |
 | [chains-old-unless-they-fell](chains-old-unless-they-fell.patch) | b6031243 | Fixed one case, and caused a worse one. | [SA4: A second mixes shards from before and after the clocks were set back](../bugs/SA4-a-second-mixed-two-times.md) |
 | [check-of-0.2.0](check-of-0.2.0.patch) | 6bc75c6 | The programs of that check. | [The check of 0.2.0's promises](../check-of-0.2.0.md) |
+| [count-waiting-input](count-waiting-input.patch) | 8f8a3f9e | A guess at a refusal that we could not reproduce. | [Making a wide cluster's cost follow its load](../width.md) |
 | [deadest-first](deadest-first.patch) | f571137c | The earlier order of reclaiming, which wrote more. | [What overwrites of large values cost](../large-values.md) |
 | [direct-deep-writes](direct-deep-writes.patch) | b4112bf7 | Cheaper in a small test, and dearer in a cluster. | [What overwrites of large values cost](../large-values.md) |
 | [direct-writers-at-the-beat](direct-writers-at-the-beat.patch) | 6acc4d9a | Saved a few percent of CPU, and cost 1 to 3 ms. | [What packets cost in the rollout mix](../packets.md) |

@@ -79,6 +79,7 @@ class Gateway::Impl final : Switchboard {
   }
 
   void TellPresence() {
+    context_.now = context_.runtime.Now();  // A quarantine may have ended since the last tick.
     link_pools_.ForEach([](LinkPool& link_pool) { link_pool.TellPresence(); });
   }
   size_t input_room() const { return context_.InputRoom(); }
